@@ -182,8 +182,13 @@ func (fs *fileServer) flushFile(r *request) error {
 	if fstree.CanChangeFile(open.Flags) {
 		defer fs.syncOtherNodes(r, open)
 	}
-	err = open.Flush(r, input.LockOwner)
-	if h, isHandle := open.Descriptor.(*volume.Handle); isHandle {
+	h, isHandle := open.Descriptor.(*volume.Handle)
+	// A shell's > closes a copy of the descriptor before the command writes. If the lock were lost after
+	// a commit of that truncation, the write would be refused and the next holder would find the file empty.
+	if !isHandle || !h.HasOnlyLockedTruncation(r) || !fs.hasWritableDuplicate(r, open) {
+		err = open.Flush(r, input.LockOwner)
+	}
+	if isHandle {
 		_, fileID := h.File.Load().GetLocation()
 		fs.volume.Store.Locks.ReleaseOwner(r, fileID, h, input.LockOwner)
 	}

@@ -58,16 +58,18 @@ func (c *Call) UsesDescriptor() bool {
 	return c.StatsDescriptor()
 }
 
-// UseDescriptorCopy calls use with a copy of the descriptor in the call's first argument. It
-// returns EBADF unless that is a regular file.
-func (c *Call) UseDescriptorCopy(use func(descriptor int) error) error {
+// GetDescriptor returns the call's first argument.
+func (c *Call) GetDescriptor() int32 { return int32(c.arguments[0]) }
+
+// UseDescriptorCopy calls use with a copy of a descriptor of the thread. It returns EBADF unless that is a regular file.
+func UseDescriptorCopy(threadID uint32, descriptor int32, use func(duplicate int) error) error {
 	closed := make(chan struct{})
 	openCopies.Store(closed, nil)
-	duplicate, err := copyDescriptor(c.threadID, int32(c.arguments[0]))
+	duplicate, err := copyDescriptor(threadID, descriptor)
 	// A close may wait for a lock that the caller holds.
 	defer func() { go closeCopy(duplicate, closed) }()
 	if err != nil {
-		return fmt.Errorf("copy descriptor %d of thread %d: %w", int32(c.arguments[0]), c.threadID, err)
+		return fmt.Errorf("copy descriptor %d of thread %d: %w", descriptor, threadID, err)
 	}
 	var stat unix.Statx_t
 	_ = unix.Statx(duplicate, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &stat)

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 // commitOpenFiles commits what a rename of source must carry along. It returns
@@ -21,7 +23,7 @@ func (v *Volume) commitOpenFiles(r *request, source *fstree.Entry) error {
 	v.mutex.Unlock()
 	files = slices.DeleteFunc(files, func(open *File) bool { return !open.isDirty.Load() })
 	for _, open := range files {
-		if err := open.lockAndCommit(r); err != nil {
+		if err := open.commitForRename(r, source); err != nil {
 			return err
 		}
 	}
@@ -31,8 +33,52 @@ func (v *Volume) commitOpenFiles(r *request, source *fstree.Entry) error {
 	return v.Store.RefreshEntry(r, source)
 }
 
+// commitForRename leaves out another process's rewrite, which follows the rename as it does that of another
+// mount, unless source has no committed version to rename.
+func (f *File) commitForRename(r *request, source *fstree.Entry) error {
+	f, err := f.lock(r)
+	if err != nil {
+		return err
+	}
+	defer f.mutex.Unlock()
+	if source.Version != 0 && f.isRewrittenByOther(r.Pid) {
+		return nil
+	}
+	return f.commitOrKeep(r)
+}
+
+// renameUncommitted changes the name that a new file will get at the close of its writer, if that is another process.
+// It returns false if the rename needs a commit: to replace a file, or to decide that no other site has taken the name.
+func (v *Volume) renameUncommitted(r *request, source, target *fstree.Entry) (isDone bool, _ error) {
+	isExclusive := r.Opcode == fusedevice.OpRename2 && fusedevice.GetInput[fuse.RenameIn](r).Flags != 0
+	if source.Version != 0 || target.FileID != 0 || isExclusive || fstree.IsDirectoryKey(source.Key) {
+		return false, nil
+	}
+	files := v.FindUncommittedFiles(source.GetAddress())
+	if len(files) != 1 {
+		return false, nil
+	}
+	f, err := files[0].lock(r)
+	if err != nil {
+		return false, err
+	}
+	defer f.mutex.Unlock()
+	known := f.getPublishedEntry()
+	if known.Version != 0 || known.Key != source.Key || !f.isRewrittenByOther(r.Pid) {
+		return false, nil
+	} else if err := v.Store.Locks.CheckCaller(r); err != nil {
+		return false, err
+	}
+	v.MoveOpenFiles(known.GetAddress(), fstree.Address{Key: target.Key, FileID: known.FileID, Ancestors: target.Ancestors})
+	v.HideSharedFile(target.Key, known.FileID)
+	return true, nil
+}
+
 // Rename implements fstree.Tree.
 func (v *Volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Contention) error {
+	if isDone, err := v.renameUncommitted(r, source, target); isDone || err != nil {
+		return err
+	}
 	if err := v.commitOpenFiles(r, source); err != nil {
 		return err
 	}

@@ -133,3 +133,45 @@ func (v *Volume) truncateOwnRewrite(r *request, pending *File, flags uint32) (fs
 	defer v.mutex.Unlock()
 	return f.attachHandle(newHandle(r.Pid, flags)), nil
 }
+
+// HasOnlyLockedTruncation reports whether the caller holds a lock, and h has emptied a file and written nothing to it yet.
+func (h *Handle) HasOnlyLockedTruncation(r *request) bool {
+	f := h.File.Load()
+	if !f.isDirty.Load() || f.writeBufferSize.keptSize.Load() != 0 || f.writeBufferSize.size.Load() > 0 ||
+		!f.volume.Store.Locks.HasGrantAfter(r, 0) {
+		return false
+	}
+	f, err := f.lock(r)
+	if err != nil {
+		return false
+	}
+	defer f.mutex.Unlock()
+	d := f.WriteBuffer
+	return d != nil && d.IsReplacement() && d.Size == 0 && d.Rewrite.Base.Size > 0 && d.Fence != nil && slices.Contains(f.getRewriters(), h)
+}
+
+// getRewriters returns the open descriptors that are making a rewrite of f. It returns none if the write buffer is no
+// rewrite, or its commit has started. It requires f.mutex.
+func (f *File) getRewriters() (handles []*Handle) {
+	switch d := f.WriteBuffer; {
+	case d == nil || len(d.Appended) > 0:
+	case f.state.GetState().Phase == openfile.Private:
+		f.volume.mutex.Lock()
+		handles = slices.Clone(f.Handles)
+		f.volume.mutex.Unlock()
+	case !f.isPending() && d.IsReplacement():
+		for _, changing := range f.writers {
+			handles = append(handles, changing.handle)
+		}
+	}
+	return slices.DeleteFunc(handles, func(h *Handle) bool { return !fstree.IsWritable(h.flags) || h.isClosed.Load() })
+}
+
+// isRewrittenByOther reports whether f has an open rewrite, and the thread neither belongs to its writer nor descends
+// from it. Such a caller must not commit the rewrite, except in the cases of docs/mount-writes.md. It requires f.mutex.
+func (f *File) isRewrittenByOther(threadID uint32) bool {
+	rewriters := f.getRewriters()
+	return len(rewriters) > 0 && !slices.ContainsFunc(rewriters, func(h *Handle) bool {
+		return fstree.IsAppending(h.flags) || callers.MayInheritFrom(threadID, cmp.Or(f.openerProcessID, h.OpenerThreadID))
+	})
+}

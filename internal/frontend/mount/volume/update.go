@@ -14,6 +14,8 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
+const accessMask = clientcore.SetMode | clientcore.SetUID | clientcore.SetGID
+
 // Update implements fstree.Descriptor.
 func (h *Handle) Update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	// Only ftruncate names its descriptor. Other changes may come from any process.
@@ -35,9 +37,8 @@ func (f *File) update(r *request, edit fstree.Editor) (fstree.Entry, error) {
 	return f.updateThrough(r, handles, edit)
 }
 
-// updateThrough commits a change at once, unless the caller's process has opened one
-// of handles for writing, and uses a descriptor or has not committed the file yet. Then
-// the change shares the commit of its close.
+// updateThrough commits a change at once, unless no commit has created the file yet, or the caller uses one of
+// handles that its process has opened for writing without O_DSYNC. Then the change shares the commit of the close.
 func (f *File) updateThrough(r *request, handles []*Handle, edit fstree.Editor) (fstree.Entry, error) {
 	if r.Opcode == fusedevice.OpSetAttr && fusedevice.GetInput[fuse.SetAttrIn](r).Valid&fuse.FATTR_SIZE != 0 {
 		if err := f.commitRewrites(r, false); err != nil {
@@ -57,14 +58,22 @@ func (f *File) updateThrough(r *request, handles []*Handle, edit fstree.Editor) 
 	if err != nil {
 		return fstree.Entry{}, err
 	}
+	handles = slices.DeleteFunc(handles, func(h *Handle) bool {
+		return !fstree.IsWritable(h.flags) || h.isClosed.Load() || h.loss.Load() != nil ||
+			!callers.IsSameProcess(r.Pid, h.OpenerThreadID)
+	})
+	if f.isBesideRewrite(r, handles, &update) {
+		return f.updateBesideRewrite(r, update, edit)
+	}
 	var truncated *fstree.Record
-	committedMask, err := commitAccess(r, f, &update)
+	err = f.recordReplacedAccess(r, &update)
 	isTruncation := update.IsResize && update.Size == 0
 	if err == nil && isTruncation {
 		truncated, err = prepareTruncation(r, f)
 	}
 	if err == nil {
-		err = f.prepareWriteBuffer(r, update.IsResize)
+		// A change of attributes can join appends, and also a rewrite, which an append would commit.
+		err = f.prepareWriteBuffer(r, update.IsResize || f.WriteBuffer != nil && f.WriteBuffer.IsReplacement())
 	}
 	if err != nil {
 		return fstree.Entry{}, err
@@ -81,24 +90,21 @@ func (f *File) updateThrough(r *request, handles []*Handle, edit fstree.Editor) 
 	current.Info = f.WriteBuffer.GetInfo(previous)
 	// The previous size already includes the write buffer's appends.
 	current.Size = previous.Size
-	// A second commit would undo the later changes of others.
-	f.WriteBuffer.Mask &^= committedMask
 	// An open checks the committed mode and owner.
 	changesAccess := !previous.HasSameAccess(&current.Attributes)
 	if update.IsResize {
 		current.Size = update.Size
 	}
-	handles = slices.DeleteFunc(handles, func(h *Handle) bool {
-		return !fstree.IsWritable(h.flags) || h.isClosed.Load() || h.loss.Load() != nil ||
-			!callers.IsSameProcess(r.Pid, h.OpenerThreadID)
-	})
 	// Only a truncation to zero can keep later commits of others, and a log is expected to get them.
 	isSharedResize := update.IsResize && (!f.WriteBuffer.IsReplacement() ||
 		slices.ContainsFunc(handles, func(h *Handle) bool { return fstree.IsAppending(h.flags) }))
 	if update.Attributes.ChangesExpiry() && !f.isPending() && !f.WriteBuffer.IsReplacement() {
 		return current, f.commitExpiryChange(r)
 	}
-	if update.IsConditional || len(handles) == 0 ||
+	// Only a new file gets here with another process's change of attributes beside a rewrite.
+	isAwaitingClose := len(handles) > 0 || f.isPending() && !update.IsResize && f.isRewrittenByOther(r.Pid)
+	isSynchronous := !f.IsUnlinked() && slices.ContainsFunc(handles, func(h *Handle) bool { return h.flags&unix.O_DSYNC != 0 })
+	if update.IsConditional || !isAwaitingClose || isSynchronous ||
 		!f.isPending() && (changesAccess || isSharedResize || !callers.UsesWritableDescriptor(r)) {
 		f.WriteBuffer.IsImmediate = isTruncation
 		return current, f.commit(r)
@@ -142,28 +148,77 @@ func (f *File) resolveTruncated(w waiter) (*fstree.Record, error) {
 	return f.resolve(w, f.volume.Store.Fetch)
 }
 
-// commitAccess applies a chmod or chown by path to the content that f, if it is a rewrite, will replace.
-// It then takes effect at once and exposes no part of the rewrite. It requires f.mutex.
-func commitAccess(r *request, f *File, update *fstree.Change) (committedMask clientcore.AttributeMask, _ error) {
-	const accessMask = clientcore.SetMode | clientcore.SetUID | clientcore.SetGID
-	if !f.isPending() || f.IsNew || update.IsResize || update.Mask&accessMask == 0 || callers.UsesWritableDescriptor(r) {
-		return 0, nil
+// isBesideRewrite reports whether update must not wait for the close of a rewrite of f, nor commit a part of it. handles
+// are the caller's writable descriptors. It requires f.mutex.
+func (f *File) isBesideRewrite(r *request, handles []*Handle, update *fstree.Change) bool {
+	d, rewriters := f.WriteBuffer, f.getRewriters()
+	switch {
+	case len(rewriters) == 0 || update.IsResize || f.IsUnlinked() || f.GetPublishedInfo().Version == 0:
+		return false
+	case update.IsConditional:
+		// The committed version lacks the buffered attributes, on which the condition depends too.
+		return len(d.Attributes.Extended) == 0 && !d.Attributes.ChangesExpiry()
+	case !f.isPending() && update.Mask&accessMask != 0:
+		// The mount's other descriptors read this write buffer, and an open checks the committed mode and owner.
+		return true
 	}
+	isRewriter := slices.ContainsFunc(handles, func(h *Handle) bool { return slices.Contains(rewriters, h) })
+	return !isRewriter || !callers.UsesWritableDescriptor(r)
+}
+
+// updateBesideRewrite commits a change of attributes to the version that the rewrite of f will replace, as another
+// mount would. The rewrite's commit keeps it. It requires f.mutex.
+func (f *File) updateBesideRewrite(r *request, update fstree.Change, edit fstree.Editor) (fstree.Entry, error) {
+	isCommitted := false
 	err := f.volume.Store.RetryConflicts(func() error {
 		committed, err := f.getCommittedEntry(r)
-		if err != nil || committed.IsUnlinked {
+		if err == nil && committed.IsUnlinked && update.Attributes.ChangesExpiry() {
+			return unix.ENOENT
+		} else if err != nil || committed.IsUnlinked {
 			return err
 		}
-		_, err = f.volume.updateCommitted(r, committed, *update)
-		if err == nil {
-			committedMask = update.Mask & accessMask
-			f.volume.mutex.Lock()
-			defer f.volume.mutex.Unlock()
-			f.lastInfo.Merge(&update.Attributes, committedMask)
+		if update.IsConditional {
+			if update, err = edit(&committed); err != nil {
+				return err
+			}
 		}
+		_, err = f.volume.updateCommitted(r, committed, update)
+		isCommitted = err == nil
 		return err
 	})
-	return committedMask, err
+	d := f.WriteBuffer
+	if err == nil {
+		err = d.ApplyChange(r, &update)
+	}
+	if err != nil {
+		return fstree.Entry{}, err
+	}
+	if isCommitted {
+		// A second commit would undo the later changes of others. That of a rewrite sets the mtime in any case.
+		d.Mask &^= update.Mask &^ clientcore.SetModifyTime
+		d.Attributes.Extended = d.Attributes.Extended[:len(d.Attributes.Extended)-len(update.Attributes.Extended)]
+		if update.Attributes.ChangesExpiry() {
+			d.Attributes.DropExpiryChange()
+		}
+		f.volume.mutex.Lock()
+		f.lastInfo.Merge(&update.Attributes, update.Mask)
+		f.volume.mutex.Unlock()
+	}
+	return f.getEntry(r)
+}
+
+// recordReplacedAccess precedes a change of the mode or owner that waits for the close of a rewrite. It tells
+// dropOvertakenAccess which values that change follows. It requires f.mutex.
+func (f *File) recordReplacedAccess(r *request, update *fstree.Change) error {
+	d := f.WriteBuffer
+	if !f.isPending() || d == nil || d.Rewrite.Base.Version == 0 || update.Mask&accessMask == 0 {
+		return nil
+	}
+	committed, err := f.getCommittedEntry(r)
+	if err == nil {
+		d.Rewrite.Base.Merge(&clientcore.Attributes{Mode: committed.Mode, UID: committed.UID, GID: committed.GID}, update.Mask&accessMask)
+	}
+	return err
 }
 
 // UpdateConditionally commits the change of edit by itself, on the version that edit has seen. The
