@@ -100,3 +100,20 @@ func TestOpenBesideRenameSharesWriteBuffer(t *testing.T) {
 	check(t, second.Close())
 	m.expectContent("moved/f", "newer...")
 }
+
+func TestRewriteAfterFtruncateFailsIfTheOldTTLEndsBeforeItsCommit(t *testing.T) {
+	a, _, store := startMounts(t)
+	a.write("hold", "anna")
+	check(t, a.setTTL("hold", "1h"))
+	rewrite, later := a.open("hold", unix.O_WRONLY), a.open("hold", unix.O_RDWR)
+	check(t, rewrite.Truncate(0))
+	writeAt(t, rewrite, 0, "bert")
+	// An expiry is such a delete.
+	must(store.Delete(t.Context(), a.prefix+"hold"))
+	expectErrno(t, "close of the rewrite", rewrite.Close(), unix.ESTALE)
+
+	// A file that was deleted before its truncation stays writable.
+	check(t, later.Truncate(0))
+	writeAt(t, later, 0, "carl")
+	check(t, later.Close())
+}

@@ -32,7 +32,7 @@ func (s *submission) submitReplacement() error {
 		s.known.Key, s.known.Info = current.Key, current.Info
 		// A success would tell the writer that its rewrite has replaced the old TTL in time.
 		_, hadTTL := d.Rewrite.Base.GetExpiry()
-		if backend.IsFrozen(&s.known) || hadTTL && s.file.isPending() && object.IsRemovedKey(s.known.Key) {
+		if backend.IsFrozen(&s.known) || hadTTL && object.IsRemovedKey(s.known.Key) {
 			return unix.ESTALE
 		}
 		condition := fstree.RequireUnreserved(s.known.Key, s.known.FileID)

@@ -145,7 +145,13 @@ func (f *File) resolveTruncated(w waiter) (*fstree.Record, error) {
 			return nil, err
 		}
 	}
-	return f.resolve(w, f.volume.Store.Fetch)
+	truncated, err := f.resolve(w, f.volume.Store.Fetch)
+	if err == nil && object.IsRemovedKey(truncated.Key) {
+		// No TTL can delete this file before the rewrite's commit.
+		truncated = &fstree.Record{Key: truncated.Key, Info: truncated.Info}
+		truncated.DropExpiry()
+	}
+	return truncated, err
 }
 
 // isBesideRewrite reports whether update must not wait for the close of a rewrite of f, nor commit a part of it. handles
