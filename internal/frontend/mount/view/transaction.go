@@ -481,6 +481,7 @@ func (t *Transaction) Rename(r *request, source, target *fstree.Entry, _ *fstree
 		return err
 	}
 	info, changes := t.newEntry(from).Info, from.writeBuffer
+	info = *dropUnmodifiedMark(&info, changes)
 	err = t.InheritAccess(r, source.Key, &info.Attributes)
 	if err != nil {
 		return err
