@@ -75,6 +75,9 @@ func (s *nodeService) NodePublishVolume(ctx context.Context, request *csi.NodePu
 	if err := validateTarget(request.GetVolumeId(), request.GetTargetPath()); err != nil {
 		return nil, err
 	}
+	if request.GetVolumeCapability().GetBlock() != nil {
+		return nil, status.Errorf(codes.FailedPrecondition, "volume %q is a file system, and cannot be published as a block device", request.GetVolumeId())
+	}
 	if err := validateCapabilities(request.GetVolumeCapability()); err != nil {
 		return nil, err
 	}
@@ -123,6 +126,10 @@ func (s *nodeService) mountOnTarget(ctx context.Context, publication Publication
 	if err := s.Mounter.StartMount(ctx, publication); err != nil {
 		return err
 	}
+	// A mount that has started after the deletion of its volume would create it again.
+	if err := checkVolumeExists(ctx, s.Store, publication.VolumeID); err != nil {
+		return err
+	}
 	s.upgradeNewMount(ctx, publication)
 	if err := os.Mkdir(publication.TargetPath, 0o750); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
@@ -148,6 +155,9 @@ func (s *nodeService) mountOnTarget(ctx context.Context, publication Publication
 func (s *nodeService) repair(ctx context.Context, publication Publication) error {
 	if !isDisconnected(publication.TargetPath) {
 		return nil
+	}
+	if err := checkVolumeExists(ctx, s.Store, publication.VolumeID); err != nil {
+		return err
 	}
 	s.Logger.Warn("remounting a disconnected volume", "volume_id", publication.VolumeID, "target_path", publication.TargetPath)
 	s.restoredTargets.Delete(publication.TargetPath)
@@ -177,7 +187,7 @@ func (s *nodeService) NodeUnpublishVolume(_ context.Context, request *csi.NodeUn
 	return &csi.NodeUnpublishVolumeResponse{}, s.runExclusively(targetPath, func() error {
 		existing, err := readPublication(getStatePaths(s.StateDirectory, targetPath).record)
 		if err == nil && existing.VolumeID != request.GetVolumeId() {
-			return status.Errorf(codes.NotFound, "%s has volume %q, not %q", targetPath, existing.VolumeID, request.GetVolumeId())
+			return nil // The volume is not published at targetPath, which is the requested state.
 		}
 		return s.unpublish(targetPath)
 	})
