@@ -69,8 +69,12 @@ func GetCurrentAttributes(info *object.Info) []object.ExtendedAttribute {
 			// readCurrentAttributes decides on the encoding.
 			return !hasSameTime && isDescription(attribute) && attribute.Name != EncodingAttributeName
 		}
+		if !slices.Contains(record.descriptionHashes, hashAttribute(attribute)) {
+			// As in a file without a record, only a copy can have set this.
+			return isSyncState(attribute)
+		}
 		// A writer can copy the mark to new content. Only the encoding must outlast a touch.
 		isCurrent := isUnmodified && (hasSameTime || attribute.Name == EncodingAttributeName)
-		return !isCurrent && slices.Contains(record.descriptionHashes, hashAttribute(attribute))
+		return !isCurrent
 	})
 }
