@@ -31,7 +31,7 @@ func newListCommand() *cobra.Command {
 		}
 		output := bufio.NewWriter(newCancelableWriter(command.Context(), command.OutOrStdout()))
 		showsReserved := strings.HasPrefix(request.Prefix, clientcore.ReservedPrefix)
-		for entry, err := range state.ListAll(command.Context(), request) {
+		for entry, err := range state.ListAllNames(command.Context(), request) {
 			if err != nil {
 				return cmp.Or(err, output.Flush())
 			}

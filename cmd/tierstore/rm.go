@@ -42,8 +42,10 @@ func removeKey(ctx context.Context, store *clientcore.Client, key string, isRecu
 		return fmt.Errorf("key %q is internal; %s holds the S3 keys, locks and unfinished uploads: %w", key, clientcore.ReservedPrefix, clientcore.ErrInvalid)
 	}
 	if !strings.HasSuffix(key, "/") {
-		transaction := clientcore.Transaction{Conditions: []clientcore.Condition{clientcore.IfExists(key)}, Mutations: []clientcore.Mutation{clientcore.Delete(key)}}
-		if _, err := store.Commit(ctx, transaction); !errors.Is(err, clientcore.ErrConflict) {
+		transaction := clientcore.Transaction{
+			Conditions: []clientcore.Condition{clientcore.IfExists(key)}, Mutations: []clientcore.Mutation{clientcore.Delete(key).WithDirectoryCheck()},
+		}
+		if _, err := store.CommitInNamespace(ctx, transaction); !errors.Is(err, clientcore.ErrConflict) {
 			return err
 		}
 	}
