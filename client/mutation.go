@@ -44,7 +44,7 @@ type Mutation clientcore.Mutation
 // directory keeps its FileID, owner and mode, except that a file loses its set-user-ID
 // and set-group-ID bits. A symbolic link or special file is replaced by a new object.
 func Put(key string, value Value) Mutation {
-	return Mutation(clientcore.Put(key, clientcore.Value(value)))
+	return Mutation(clientcore.NewExplicitPut(key, clientcore.Value(value)))
 }
 
 // Delete removes key if it exists. The marker of a directory that still has keys loses its content

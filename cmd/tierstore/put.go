@@ -67,7 +67,7 @@ func newPutCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		transaction := clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.Put(key, value)}}
+		transaction := clientcore.Transaction{Mutations: []clientcore.Mutation{clientcore.NewExplicitPut(key, value)}}
 		if hasTTL {
 			transaction.Mutations[0] = transaction.Mutations[0].WithTTL(ttl)
 		}

@@ -147,7 +147,7 @@ func (c *Client) Put(ctx context.Context, key string, reader io.Reader) (Version
 	if err != nil {
 		return 0, fmt.Errorf("put key %q: %w", key, err)
 	}
-	result, err := c.Apply(ctx, Put(key, value))
+	result, err := c.Apply(ctx, NewExplicitPut(key, value))
 	return result.Version, err
 }
 
@@ -157,7 +157,7 @@ func (c *Client) PutBytes(ctx context.Context, key string, data []byte) (Version
 	if len(data) > maxUploadCount*clientwire.BlockSize {
 		return c.Put(ctx, key, bytes.NewReader(data))
 	}
-	result, err := c.Apply(ctx, Put(key, Bytes(data)))
+	result, err := c.Apply(ctx, NewExplicitPut(key, Bytes(data)))
 	return result.Version, err
 }
 

@@ -66,6 +66,8 @@ type Mutation struct {
 	isMoveTarget, isMoveRecord bool
 	// checksDirectory marks a result of WithDirectoryCheck.
 	checksDirectory bool
+	// isExplicit marks a result of NewExplicitPut for a directory.
+	isExplicit bool
 }
 
 func newMutation(kind object.MutationKind, key string, number int64, value Value) Mutation {
@@ -121,6 +123,9 @@ func Move(source, destination string, info Info) []Mutation {
 // GID from attributes whatever the mask, and so does any Put for those that are not zero.
 func (m Mutation) WithAttributes(attributes Attributes, mask AttributeMask) Mutation {
 	attributes.KeepExpiryChange(&m.wire.Attributes)
+	if m.isExplicit {
+		addExplicitMark(&attributes)
+	}
 	m.wire.Attributes, m.wire.Mask = attributes, mask
 	return m
 }

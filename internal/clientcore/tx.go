@@ -196,7 +196,7 @@ func (t *Tx) Apply(mutations ...Mutation) {
 
 // Put buffers the replacement of key by data, which must not change until the
 // commit returns.
-func (t *Tx) Put(key string, data []byte) { t.Apply(Put(key, Bytes(data))) }
+func (t *Tx) Put(key string, data []byte) { t.Apply(NewExplicitPut(key, Bytes(data))) }
 
 // Delete buffers the removal of key.
 func (t *Tx) Delete(key string) { t.Apply(Delete(key).WithDirectoryCheck()) }

@@ -25,6 +25,10 @@ import (
 // The name is part of the stored format.
 const DeletedAttribute = "s3.deleted"
 
+// ExplicitAttribute marks a directory that a user has stored without a mode. Any attribute keeps a
+// directory from satisfying IsImplicit, in earlier releases too. The name is part of the stored format.
+const ExplicitAttribute = "tierstore.explicit"
+
 // IsMarkedDeleted reports whether key is a directory that a removal has marked, and that has got no attribute since.
 func IsMarkedDeleted(key string, info *object.Info) bool {
 	return object.IsDirectory(key) && info.Size == 0 && len(info.Extended) == 1 && info.Extended[0].Name == DeletedAttribute

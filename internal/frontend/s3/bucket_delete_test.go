@@ -33,7 +33,7 @@ func TestBucketWithManyImplicitDirectoriesIsDeleted(t *testing.T) {
 	e := startEndpoint(t)
 	const depth = 30
 	for index := range clientcore.MaxOperationCount/depth + 1 {
-		_, err := e.store.PutBytes(t.Context(), fmt.Sprint("bucket/", index, strings.Repeat("d/", depth)), nil)
+		_, err := e.store.Apply(t.Context(), clientcore.Put(fmt.Sprint("bucket/", index, strings.Repeat("d/", depth)), clientcore.Value{}))
 		require.NoError(t, err)
 	}
 	requireResponse(t, e.newSignedRequest(http.MethodDelete, "/bucket", emptySHA256, nil), http.StatusNoContent, "")
