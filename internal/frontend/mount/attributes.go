@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"strconv"
@@ -85,7 +86,7 @@ func (t *target) stat(r *request) (found fstree.Entry, err error) {
 		found, err = t.statNode(r)
 	}
 	if err == nil {
-		err = found.ResolveAccess(r)
+		err = cmp.Or(found.ResolveAccess(r), t.checkShownSize(r, &found))
 	}
 	return found, err
 }
@@ -162,6 +163,8 @@ func (fs *attributeServer) setAttributes(r *request) error {
 		fs.sizes.SyncFileNodes(r, subject.node, volume.GetOpenedFile(subject.open), &found.Info)
 		if input.Valid&fuse.FATTR_FH != 0 {
 			fs.nodes.NoteWrite(subject.open)
+		} else if subject.open == nil {
+			fs.volume.GetLostRanges().Truncate(found.FileID, found.Size)
 		}
 	}
 	return nil

@@ -222,6 +222,7 @@ func (fs *fileSystem) shutDown() (err error) {
 		})
 	}
 	store.RunInBackground("shut down", fs.volume.ShutDown)
+	fs.volume.GetLostRanges().Close()
 	return err
 }
 

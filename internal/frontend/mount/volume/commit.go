@@ -67,7 +67,8 @@ func (f *File) clearWriteBuffer() {
 		}
 		f.WriteBuffer.Discard()
 	}
-	f.WriteBuffer, f.writers, f.writeBackTimer = nil, nil, nil
+	f.volume.losses.ranges.Release(f.changedRanges)
+	f.WriteBuffer, f.writers, f.writeBackTimer, f.changedRanges = nil, nil, nil, nil
 	f.volume.mutex.Lock()
 	f.volume.noteWriteBufferEnd(f)
 	f.volume.losses.unsynced.removeEntry(f.unsyncedRecord)

@@ -12,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
+	"tierstore.example/tierstore/internal/frontend/mount/lostranges"
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
@@ -54,6 +55,8 @@ type File struct {
 	// writers have been told that their changes of WriteBuffer were accepted.
 	writers    []writer
 	rangeLimit openfile.RangeLimit
+	// changedRanges records the writes in place of WriteBuffer.
+	changedRanges *lostranges.Change
 	// successor has taken over the handles, in the phase openfile.Merged.
 	successor      *File
 	writeBackTimer *time.Timer

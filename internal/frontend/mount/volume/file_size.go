@@ -32,7 +32,7 @@ func (f *File) applyWriteBufferSize(info clientcore.Info) clientcore.Info {
 
 // markReplacement clears the generation of info if a write buffer has replaced that content. f may be nil.
 func (f *File) markReplacement(info clientcore.Info) clientcore.Info {
-	if f != nil && f.isDirty.Load() && f.writeBufferSize.keptSize.Load() == 0 {
+	if f != nil && f.HasReplacement() {
 		info.Generation = 0
 	}
 	return info

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/frontend/mount/lostranges"
 )
 
 const (
@@ -61,6 +63,8 @@ type lossTable struct {
 	// unseenLosses has, by FileID, the latest loss if no fsync has reported it.
 	unseenLosses map[uint64]*dataLoss
 	unsynced     unsyncedFiles
+	// ranges has its own mutex.
+	ranges *lostranges.Table
 }
 
 // restoreLosses turns the previous worker's entries into unseen losses, and continues table.
@@ -79,6 +83,7 @@ func (t *lossTable) restoreLosses(table *unsyncedFileTable) {
 
 // recordDecodedLosses fills the empty table of a worker that has decoded its predecessor's state.
 func recordDecodedLosses(v *Volume) {
+	takeOverRanges(v)
 	for fileID, loss := range v.losses.unseenLosses {
 		loss.record = v.losses.unsynced.addEntry(fileID)
 	}

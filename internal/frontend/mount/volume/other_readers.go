@@ -45,7 +45,7 @@ func (v *Volume) FindDirtyFiles(key string, fileID uint64) []*File {
 // HasWriteBuffer reports whether a read of the committed state that began at startedAt may lack
 // writes that ordinary calls on this mount could see by then.
 func (v *Volume) HasWriteBuffer(key string, fileID uint64, startedAt time.Duration) bool {
-	return len(v.FindDirtyFiles(key, fileID)) > 0 ||
+	return len(v.FindDirtyFiles(key, fileID)) > 0 || v.losses.ranges.IsUnreported(fileID) ||
 		v.writeBufferEndTimes.getTime(fileID).Load() >= int64(startedAt) ||
 		v.writeBufferEndTimes.getTime(xxh3.HashString(key)).Load() >= int64(startedAt)
 }

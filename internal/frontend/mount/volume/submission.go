@@ -138,12 +138,14 @@ func (s *submission) submitMutations(info clientcore.Info, transaction clientcor
 		return err
 	}
 	s.recordSubmission()
+	dropCount := v.getQueueDropCount()
 	result, err := v.Store.CommitFenced(s.waiter, transaction, s.buffer.Fence)
 	v.Store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: known.FileID})
 	s.recordOutcome(err)
 	if err != nil {
 		return err
 	}
+	s.file.noteCommittedRanges(known.FileID, dropCount)
 	isCreation := info.Version == 0
 	info.Version = result.Version
 	isNewContent := info.Generation == 0 && (isCreation || s.buffer.IsReplacement())

@@ -116,16 +116,15 @@ func (f *File) writeToBuffer(r *request, offset int64, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if offset == appendOffset {
-		err = f.WriteBuffer.Append(r, data)
-	} else {
-		err = f.WriteBuffer.Write(r, offset, data)
+	if offset != appendOffset {
+		err = f.writeAtOffset(r, offset, data)
+	} else if err = f.WriteBuffer.Append(r, data); err != nil {
+		err = f.failWriteBuffer(err)
 	}
-	if err != nil {
-		return f.failWriteBuffer(err)
+	if err == nil {
+		f.writeBufferSize.publish(f.WriteBuffer)
 	}
-	f.writeBufferSize.publish(f.WriteBuffer)
-	return nil
+	return err
 }
 
 // prepareWriteBuffer makes f.WriteBuffer ready for a change. It requires f.mutex.
@@ -177,7 +176,7 @@ func mustCommitWriteBuffer(f *File, isPositional bool) bool {
 	if isPositional && len(d.Appended) > 0 || !isPositional && d.IsReplacement() && !f.isPending() || d.IsFull() {
 		return true
 	}
-	isInPlace := !f.isPending() && !d.IsReplacement()
+	isInPlace := f.isChangedInPlace()
 	if isInPlace && len(d.Ranges) >= f.rangeLimit.GetCount() {
 		return true
 	}
