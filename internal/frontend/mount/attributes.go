@@ -144,6 +144,9 @@ func (fs *attributeServer) setAttributes(r *request) error {
 	if input.Valid&fuse.FATTR_SIZE != 0 {
 		fs.cache.UnpinMappings(r, subject.node)
 	}
+	if isDone, err := subject.answerRollback(r, input); isDone {
+		return err
+	}
 	found, err := subject.update(r, func(current *fstree.Entry) (fstree.Change, error) {
 		return getRequestedChange(&r.Caller, input, current)
 	})

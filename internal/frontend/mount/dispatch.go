@@ -68,7 +68,7 @@ func (fs *fileSystem) newOperations() [fusedevice.OpcodeCount]operation {
 		fusedevice.OpCreate:      fs.newNameChange(fs.files.createFile),
 		fusedevice.OpOpen:        {run: fs.files.openFile},
 		fusedevice.OpRead:        {run: fs.fenceRead(fs.files.readFile)},
-		fusedevice.OpWrite:       {run: fs.files.writeFile, isMutation: true},
+		fusedevice.OpWrite:       {run: fs.files.writeAndNoteSize, isMutation: true},
 		fusedevice.OpFallocate:   {run: fs.files.allocateFile, isMutation: true},
 		fusedevice.OpFlush:       {run: fs.files.flushFile},
 		fusedevice.OpFsync:       {run: fs.files.syncFile},

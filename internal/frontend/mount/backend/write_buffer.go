@@ -53,6 +53,9 @@ type WriteBuffer struct {
 	FirstChangeAt time.Duration
 	// Size is the exact size if the object was truncated, and otherwise a minimum.
 	Size int64
+	// If HasRequiredSize, the buffer applies only to an object of RequiredSize bytes.
+	RequiredSize    int64
+	HasRequiredSize bool
 	// Lower, at LowerOffset, is the content of a renamed file or of Uploader.
 	Lower        clientcore.Value
 	LowerOffset  int64

@@ -152,6 +152,12 @@ func (c *Call) GetWrite() (Write, error) {
 	return write, nil
 }
 
+// IsSubmission reports whether the call is io_submit.
+func (c *Call) IsSubmission() bool { return c.number == unix.SYS_IO_SUBMIT }
+
+// IsAsynchronous reports whether the call is io_submit or belongs to io_uring. Their operations have unknown flags and lengths.
+func (c *Call) IsAsynchronous() bool { return c.IsSubmission() || c.number == unix.SYS_IO_URING_ENTER }
+
 // getVectorLength returns the bytes of a vectored read or write.
 func (c *Call) getVectorLength() (int64, error) {
 	sumLengths := sumVectorLengths[uint64]

@@ -1,26 +1,73 @@
 package volume
 
 import (
+	"errors"
+	"os"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
 // The kernel hides two things about a write: the flags RWF_APPEND and RWF_NOAPPEND,
 // and whether it has split the call, which it does after 256 pages or buffers.
 
-// InspectWrite returns whether r appends, and the length of its whole call, or zero
-// if that is unknown.
-func InspectWrite(r *request, input *fuse.WriteIn) (isAppend bool, callLength int64, _ error) {
+// WriteAtCachedSize is the CallState of a WRITE request whose offset is the kernel's cached size.
+type WriteAtCachedSize struct{}
+
+// writePosition is where a request writes.
+type writePosition struct {
+	// offset may be appendOffset.
+	offset int64
+	// callLength is the length of an append that must stay whole, or zero.
+	callLength int64
+	// mayAppend says that the call may have RWF_APPEND, so offset is right only if it is the end of the file.
+	mayAppend bool
+}
+
+// inspectWrite finds the position of r from its caller's system call.
+func inspectWrite(r *request, input *fuse.WriteIn) (position writePosition, _ error) {
 	call, err := callers.Inspect(r)
 	if err != nil {
-		return false, 0, err
+		return position, err
 	}
 	write, _ := call.GetWrite()
-	return write.IsAppend(input.Flags), write.Length, nil
+	switch {
+	case !write.IsAppend(input.Flags):
+		_, isAtCachedSize := r.CallState.(WriteAtCachedSize)
+		return writePosition{offset: int64(input.Offset), mayAppend: isAtCachedSize && call.IsAsynchronous()}, nil
+	case call.IsAsynchronous() && int(input.Size) > fusedevice.MaxTransferSize-os.Getpagesize():
+		// Nothing tells whether more requests of the call follow, so other appends could land between them.
+		return position, unix.EMSGSIZE
+	case write.Length > backend.MaxAppendSize:
+		return writePosition{offset: appendOffset}, nil
+	}
+	return writePosition{offset: appendOffset, callLength: write.Length}, nil
+}
+
+// requireEndAt returns ESTALE unless the file ends at offset, and makes the commit of f.WriteBuffer depend on that. It requires f.mutex.
+func (f *File) requireEndAt(r *request, offset int64) error {
+	d := f.WriteBuffer
+	if d.KeptSize != backend.NotTruncated || f.IsUnlinked() {
+		return nil
+	}
+	baseSize := d.RequiredSize
+	if !d.HasRequiredSize {
+		if _, err := f.getEntry(r); err != nil {
+			return err
+		}
+		baseSize = f.GetPublishedInfo().Size
+	}
+	if max(baseSize, d.Size) != offset {
+		return unix.ESTALE
+	}
+	d.RequiredSize, d.HasRequiredSize = baseSize, true
+	return nil
 }
 
 // partialAppend is the first requests of a split call. They stay out of the write buffer, so
@@ -56,6 +103,23 @@ func (h *Handle) takePartialAppend() []byte {
 	return data
 }
 
+// endShortAppend is endPartialAppend for a close or an fsync, which another thread may make between two requests of
+// the call. It requires f.mutex.
+func (h *Handle) endShortAppend(r *request, f *File) error {
+	if h.partial != nil && h.partial.threadID != r.Pid {
+		call, err := callers.GetCall(h.partial.threadID, func() { r.GetContext() })
+		if errors.Is(err, unix.ETIMEDOUT) {
+			// The thread has not blocked, so it may be on either side of the call's end.
+			return unix.EBUSY
+		}
+		if write, writeErr := call.GetWrite(); err == nil && writeErr == nil && write.Length == h.partial.callLength {
+			return nil
+		}
+	}
+	h.endPartialAppend(r, f)
+	return nil
+}
+
 // endPartialAppend adds to the write buffer what remains of a call that has returned a short
 // count. It requires f.mutex.
 func (h *Handle) endPartialAppend(r *request, f *File) {
@@ -67,7 +131,7 @@ func (h *Handle) endPartialAppend(r *request, f *File) {
 	if h.loss.Load() != nil {
 		return
 	}
-	err := f.writeToBuffer(r, appendOffset, data)
+	err := f.writeToBuffer(r, writePosition{offset: appendOffset}, data)
 	if err != nil {
 		f.recordUnbufferedLoss(h, err)
 		return

@@ -155,6 +155,10 @@ func (s *StateCoder) codeFile(c *codec.Coder, pointer **File) {
 				s.CodeHandle(c, &w.handle)
 				codec.Uint(c, &w.lockOwner)
 			})
+			if s.format >= handoverformat.V3 {
+				codec.Bool(c, &f.WriteBuffer.HasRequiredSize)
+				codec.Int(c, &f.WriteBuffer.RequiredSize)
+			}
 		})
 		if !c.IsDecoding() {
 			return

@@ -86,11 +86,19 @@ func (s *submission) submitChanges() error {
 		return s.submitReplacement()
 	}
 	// H26: the condition keeps the changes from a file that replaced this one.
-	err := s.submit(nil, fstree.RequireUnreserved(s.known.Key, s.known.FileID))
+	conditions := []clientcore.Condition{fstree.RequireUnreserved(s.known.Key, s.known.FileID)}
+	needsSize := s.buffer.HasRequiredSize && !s.buffer.IsReplacement()
+	if needsSize {
+		conditions = append(conditions, clientcore.IfSize(s.known.Key, s.buffer.RequiredSize))
+	}
+	err := s.submit(nil, conditions...)
 	if !errors.Is(err, clientcore.ErrConflict) {
 		return err
 	}
-	_, err = fstree.RequireExisting(s.file.resolve(s.waiter, s.volume.Store.Fetch))
+	current, err := fstree.RequireExisting(s.file.resolve(s.waiter, s.volume.Store.Fetch))
+	if err == nil && needsSize && current.Size != s.buffer.RequiredSize {
+		return unix.ESTALE
+	}
 	return cmp.Or(fstree.StaleIfAbsent(err), clientcore.ErrConflict)
 }
 

@@ -33,10 +33,11 @@ func (h *Handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 		return err
 	}
 	defer f.mergeAndUnlock(r)
-	offset, callLength, err := locateWrite(r, f, input)
+	position, err := locateWrite(r, f, input)
 	if err != nil {
 		return err
 	}
+	callLength := position.callLength
 	if h.partial != nil && (h.partial.threadID != r.Pid || h.partial.callLength != callLength) {
 		h.endPartialAppend(r, f)
 	}
@@ -58,7 +59,7 @@ func (h *Handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	if h.partial != nil {
 		return nil
 	}
-	err = h.applyWrite(r, f, input, offset, data)
+	err = h.applyWrite(r, f, input, position, data)
 	if err != nil && isSplit {
 		// The call returns the length of its earlier requests instead of the error.
 		f.recordUnbufferedLoss(h, err)
@@ -66,29 +67,23 @@ func (h *Handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	return err
 }
 
-// locateWrite returns the request's offset or appendOffset, and the length of an append
-// that must stay whole, or zero. It requires f.mutex.
-func locateWrite(r *request, f *File, input *fuse.WriteIn) (offset, callLength int64, err error) {
-	offset = int64(input.Offset)
-	isAppend := input.Flags&unix.O_APPEND != 0
-	// No flag matters to a write at the end of a file that only this write buffer has content of.
-	isPrivate := f.WriteBuffer != nil &&
-		(f.WriteBuffer.IsReplacement() && (f.isPending() || !isAppend) || f.isPending() && !isAppend)
-	if !isPrivate || offset != f.WriteBuffer.Size || isAppend && input.Flags&unix.O_DSYNC != 0 {
-		isAppend, callLength, err = InspectWrite(r, input)
-	}
+// locateWrite requires f.mutex.
+func locateWrite(r *request, f *File, input *fuse.WriteIn) (writePosition, error) {
+	offset, isAppend := int64(input.Offset), input.Flags&unix.O_APPEND != 0
+	// No flag matters to a write at the end of a replacement. Any other new file may yet join another creator's content.
+	isPrivate := f.WriteBuffer != nil && f.WriteBuffer.IsReplacement() && (f.isPending() || !isAppend)
 	switch {
-	case !isAppend:
-		return offset, 0, err
-	case callLength > backend.MaxAppendSize:
-		return appendOffset, 0, nil
+	case !isPrivate || offset != f.WriteBuffer.Size || isAppend && input.Flags&unix.O_DSYNC != 0:
+		return inspectWrite(r, input)
+	case isAppend:
+		return writePosition{offset: appendOffset}, nil
 	}
-	return appendOffset, callLength, nil
+	return writePosition{offset: offset}, nil
 }
 
 // applyWrite requires f.mutex.
-func (h *Handle) applyWrite(r *request, f *File, input *fuse.WriteIn, offset int64, data []byte) error {
-	err := f.writeToBuffer(r, offset, data)
+func (h *Handle) applyWrite(r *request, f *File, input *fuse.WriteIn, position writePosition, data []byte) error {
+	err := f.writeToBuffer(r, position, data)
 	if err != nil {
 		return err
 	}
@@ -111,8 +106,12 @@ func (h *Handle) applyWrite(r *request, f *File, input *fuse.WriteIn, offset int
 }
 
 // writeToBuffer requires f.mutex.
-func (f *File) writeToBuffer(r *request, offset int64, data []byte) error {
+func (f *File) writeToBuffer(r *request, position writePosition, data []byte) error {
+	offset := position.offset
 	err := f.prepareWriteBuffer(r, offset != appendOffset)
+	if err == nil && position.mayAppend {
+		err = f.requireEndAt(r, offset)
+	}
 	if err != nil {
 		return err
 	}
@@ -203,7 +202,9 @@ func (h *Handle) Sync(r *request) error {
 		return h.File.Load().abandonWriteBuffer(err)
 	}
 	defer f.mutex.Unlock()
-	h.endPartialAppend(r, f)
+	if err := h.endShortAppend(r, f); err != nil {
+		return err
+	}
 	if h.loss.Load() == nil {
 		err = f.commitIfLinked(r)
 	}
@@ -240,7 +241,9 @@ func (h *Handle) Flush(r *request, lockOwner uint64) error {
 	}
 	defer f.mutex.Unlock()
 	if h.partial != nil && h.partial.lockOwner == lockOwner {
-		h.endPartialAppend(r, f)
+		if err := h.endShortAppend(r, f); err != nil {
+			return err
+		}
 	}
 	earlier := h.loss.Load()
 	hasChanges := f.WriteBuffer != nil && (f.isPending() || h.hasBufferedChanges.Load())
