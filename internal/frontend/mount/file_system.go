@@ -110,7 +110,6 @@ func newFileSystem(config *Config, v *volume.Volume, device *os.File) (*fileSyst
 	fs.files.largeFiles.MaxRequestCount = int32(v.Store.Limits.Read / readMemoryPerLargeRequest)
 	v.Store.Locks, fs.nodes = fs.files.newLockManager(), kernelcache.NewTable(fs.files.getTrees())
 	fs.nodes.LimitNodes(cmp.Or(config.maxNodeCount, int(v.Store.Limits.Nodes/kernelcache.NodeSize)))
-	fs.enableLostRanges(config)
 	var err error
 	fs.server, err = fusedevice.NewServer(device, v.Store.Timeout, fs.handleAndCountRequest)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"path/filepath"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -19,13 +18,9 @@ import (
 var errLostRange = fmt.Errorf("a write in place to the file was dropped: %w", clientcore.ErrUnknownOutcome)
 
 // enableLostRanges makes reads and fsync consult the ranges of dropped writes. It follows all other changes of fs.operations.
-func (fs *fileSystem) enableLostRanges(config *Config) {
+func (fs *fileSystem) enableLostRanges(pathPrefix string) {
 	store := fs.volume.Store
-	tableConfig := lostranges.Config{MountID: config.scope.MountID, NewHandleID: fs.nodes.NewHandleID, Logger: store.Logger}
-	tableConfig.MountPoint, _ = filepath.Abs(config.mountPoint)
-	if fs.controlSocket != "" {
-		tableConfig.Directory = filepath.Dir(fs.controlSocket)
-	}
+	tableConfig := lostranges.Config{PathPrefix: pathPrefix, MountID: store.HolderID, NewHandleID: fs.nodes.NewHandleID, Logger: store.Logger}
 	if store.HasWriteBehind() {
 		tableConfig.GetDropCount = store.Client.Queue.GetDropCount
 	}
@@ -87,7 +82,7 @@ func (t *target) checkShownSize(r *request, found *fstree.Entry) error {
 		found.WriteBuffer != nil && volume.GetOpenedFile(t.open) != nil && volume.GetOpenedFile(t.open).HasReplacement() {
 		return nil
 	}
-	reader, input := lostranges.Reader{HandleID: lostranges.NewDescriptorID, ThreadID: r.Pid}, fusedevice.GetInput[fuse.GetAttrIn](r)
+	reader, input := lostranges.Reader{ThreadID: r.Pid}, fusedevice.GetInput[fuse.GetAttrIn](r)
 	isSeek := input.Flags()&fuse.FUSE_GETATTR_FH != 0
 	if isSeek {
 		reader.HandleID = input.Fh()

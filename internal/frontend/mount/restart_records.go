@@ -26,6 +26,7 @@ func (fs *fileSystem) openRestartRecords(controlSocket string) error {
 	fs.restart = restartRecords{location.NewLockFile(), location.NewViewFile(), formerViews}
 	fs.volume.Store.Locks.ContinueMounts(formerMounts, fs.restart.locks)
 	fs.transactions.AddRecordFile(fs.restart.views)
+	fs.enableLostRanges(location.GetPathPrefix())
 	return nil
 }
 
@@ -39,5 +40,6 @@ func (fs *fileSystem) publishRestartRecords() {
 
 // closeRestartRecords follows the last request of the mount.
 func (fs *fileSystem) closeRestartRecords() error {
+	fs.volume.GetLostRanges().Close()
 	return errors.Join(fs.restart.locks.Close(!fs.volume.Store.Locks.HasRestartRecords()), fs.restart.views.Close(!fs.transactions.HasRecords()))
 }

@@ -222,7 +222,6 @@ func (fs *fileSystem) shutDown() (err error) {
 		})
 	}
 	store.RunInBackground("shut down", fs.volume.ShutDown)
-	fs.volume.GetLostRanges().Close()
 	return err
 }
 

@@ -157,6 +157,14 @@ func (t *transaction) failRecord(index int, err error) error {
 
 func (t *transaction) finishCommit(r *request, result clientcore.CommitResult) {
 	sizes := volume.NodeSizes{Volume: t.server.config.Volume, Cache: t.server.config.Cache}
+	sizes.Volume.NoteTransaction(t.Mutations, func(key string) uint64 {
+		for _, target := range t.targets {
+			if target.path.key == key {
+				return target.current.FileID
+			}
+		}
+		return 0
+	})
 	for _, target := range t.targets {
 		if target.origin != nil {
 			sizes.Volume.MoveOpenFiles(target.origin.committed.GetAddress(), target.current.GetAddress())

@@ -1,7 +1,7 @@
 package lostranges
 
 import (
-	"math"
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,11 +16,12 @@ import (
 // PostgreSQL stops them only after the exit of its checkpointer.
 const reactionTime = 10 * time.Second
 
-// NewDescriptorID stands for a descriptor that has just been opened.
-const NewDescriptorID = math.MaxUint64
+// firstPosition precedes the ID of every descriptor.
+const firstPosition = 1
 
 // Reader is a call through a descriptor.
 type Reader struct {
+	// HandleID is zero for an unknown descriptor, which counts as new.
 	HandleID uint64
 	ThreadID uint32
 }
@@ -39,6 +40,12 @@ func (r *recordFields) overlaps(start, end int64) bool { return r.start < end &&
 // isSettled reports whether the record matters only to descriptors that are already open.
 func (r *recordFields) isSettled() bool { return r.onlyHandleID != 0 || r.firstExemptMemberID != 0 }
 
+// continueAfterCrash returns false if the record is of no more use. The IDs of descriptors start again at another number.
+func (r *recordFields) continueAfterCrash() bool {
+	r.firstExemptID = min(r.firstExemptID, firstPosition)
+	return !r.isSettled()
+}
+
 // ancestry caches, for one thread, the results of callers.MayInheritFrom.
 type ancestry struct {
 	threadID     uint32
@@ -54,13 +61,14 @@ func (a *ancestry) mayDescendFrom(processID uint32) bool {
 	return isDescendant
 }
 
-func (r *recordFields) refusesReader(handleID uint64, caller *ancestry) bool {
+// refusesReader takes the ID of a descriptor, and its position among the IDs of this worker.
+func (r *recordFields) refusesReader(handleID, position uint64, caller *ancestry) bool {
 	switch {
 	case r.onlyHandleID != 0:
 		return handleID == r.onlyHandleID
-	case r.firstExemptID == 0 || handleID < r.firstExemptID:
+	case r.firstExemptID == 0 || position < r.firstExemptID:
 		return true
-	case r.firstExemptMemberID == 0 || handleID < r.firstExemptMemberID:
+	case r.firstExemptMemberID == 0 || position < r.firstExemptMemberID:
 		return caller.mayDescendFrom(r.rootID)
 	}
 	return clock.Now()-r.reportedAt < reactionTime && caller.mayDescendFrom(r.rootID) &&
@@ -97,9 +105,14 @@ func (t *Table) IsRefused(fileID uint64, start, end int64, reader Reader) bool {
 	if t.IsEmpty() {
 		return false
 	}
-	caller := ancestry{reader.ThreadID, make(map[uint32]bool)}
+	caller, nextID := ancestry{reader.ThreadID, make(map[uint32]bool)}, t.config.NewHandleID()
+	position := cmp.Or(reader.HandleID, nextID)
+	if position > nextID {
+		// A worker that has crashed opened the descriptor.
+		position = firstPosition
+	}
 	return t.hasLostRecord(fileID, func(lost *record) bool {
-		return lost.overlaps(start, end) && lost.refusesReader(reader.HandleID, &caller)
+		return lost.overlaps(start, end) && lost.refusesReader(reader.HandleID, position, &caller)
 	})
 }
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -44,7 +46,7 @@ type recordFields struct {
 	isLost bool
 }
 
-// storage allocates records in a file that outlives the worker and the mount, or in memory if path is empty.
+// storage allocates records in a file that outlives the worker and the mount.
 type storage struct {
 	path string
 	// file is nil until the first record is needed.
@@ -64,7 +66,7 @@ func (s *storage) open(flags int) (used []*record, _ error) {
 	}
 	size, err := file.Seek(0, unix.SEEK_END)
 	if err == nil {
-		err = s.mapRecords(int(file.Fd()), unix.MAP_SHARED)
+		err = s.mapRecords(file)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -80,8 +82,8 @@ func (s *storage) open(flags int) (used []*record, _ error) {
 	return used, nil
 }
 
-func (s *storage) mapRecords(descriptor, flags int) error {
-	mapping, err := unix.Mmap(descriptor, 0, maxRecordCount*recordSize, unix.PROT_READ|unix.PROT_WRITE, flags)
+func (s *storage) mapRecords(file *os.File) error {
+	mapping, err := unix.Mmap(int(file.Fd()), 0, maxRecordCount*recordSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return fmt.Errorf("map %d records: %w", maxRecordCount, err)
 	}
@@ -91,18 +93,14 @@ func (s *storage) mapRecords(descriptor, flags int) error {
 
 // grow adds free records.
 func (s *storage) grow() (err error) {
-	switch {
-	case s.records != nil:
-	case s.path == "":
-		err = s.mapRecords(-1, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	default:
-		_, err = s.open(os.O_CREATE)
+	if s.file == nil {
+		_, err = s.open(os.O_CREATE | os.O_EXCL)
 	}
 	count := len(s.records)
 	if err == nil && count+chunkRecordCount > maxRecordCount {
 		err = fmt.Errorf("all %d records are in use", count)
 	}
-	if err == nil && s.file != nil {
+	if err == nil {
 		// A store to a hole would raise SIGBUS on a full file system.
 		_, err = s.file.WriteAt(make([]byte, chunkRecordCount*recordSize), int64(count*recordSize))
 	}
@@ -139,8 +137,13 @@ func (s *storage) removeRecord(removed *record) {
 func (s *storage) findEarlierFiles(namePrefix string) (paths []string) {
 	entries, _ := os.ReadDir(filepath.Dir(s.path))
 	for _, entry := range entries {
-		if isMatch, _ := filepath.Match(namePrefix+"*"+fileSuffix, entry.Name()); isMatch && entry.Name() != filepath.Base(s.path) {
-			paths = append(paths, filepath.Join(filepath.Dir(s.path), entry.Name()))
+		name := entry.Name()
+		if !strings.HasPrefix(name, namePrefix) || !strings.HasSuffix(name, fileSuffix) || name == filepath.Base(s.path) {
+			continue
+		}
+		// Other users may be able to write to the directory.
+		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
+			paths = append(paths, filepath.Join(filepath.Dir(s.path), name))
 		}
 	}
 	return paths

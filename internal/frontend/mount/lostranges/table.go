@@ -16,7 +16,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
@@ -27,12 +26,10 @@ const maxChangeRecordCount = 8192
 
 // Config describes a Table.
 type Config struct {
-	// Directory holds the records. If it is empty, they end with the process.
-	Directory string
-	// MountPoint is absolute. A later mount there continues the losses.
-	MountPoint string
+	// PathPrefix begins the path of the file of records. A later mount with the same prefix continues the losses.
+	PathPrefix string
 	MountID    uint64
-	// NewHandleID returns an ID above those of all open descriptors, and below those of later ones.
+	// NewHandleID returns an ID above those of the descriptors that have been opened since the last crash, and below those of later ones.
 	NewHandleID func() uint64
 	// GetDropCount is that of the write-behind queue, or nil.
 	GetDropCount func() uint64
@@ -41,8 +38,7 @@ type Config struct {
 
 // Table has the uncommitted and the lost ranges of one mount. It is safe for concurrent use.
 type Table struct {
-	config     Config
-	namePrefix string
+	config Config
 	// loadOnce delays the reading of the records until no previous worker changes them.
 	loadOnce sync.Once
 	// isEmpty lets most reads skip mutex. It is false if lost or queued has an entry.
@@ -61,6 +57,8 @@ type Table struct {
 type Change struct {
 	records []*record
 	rootID  uint32
+	// hasInheritedLock is that of any of the writes.
+	hasInheritedLock bool
 }
 
 // Write describes a write in place to [Start, End).
@@ -70,20 +68,18 @@ type Write struct {
 	ThreadID   uint32
 	// OnlyHandleID, unless it is zero, is the only descriptor that can have relied on the write.
 	OnlyHandleID uint64
+	// HasInheritedLock says that OnlyHandleID holds only if a lost lock fences the writer's relatives, as after a crash.
+	HasInheritedLock bool
 	// IsExempt says that no reader can be misled by the loss of the write.
 	IsExempt bool
 }
 
 // New returns a table that reads its records at the first use.
 func New(config Config) *Table {
-	t := &Table{
-		config: config, namePrefix: fmt.Sprintf("%016x-", xxh3.HashString(config.MountPoint)),
+	return &Table{
+		config: config, storage: storage{path: fmt.Sprintf("%s.%016x%s", config.PathPrefix, config.MountID, fileSuffix)},
 		lost: make(map[uint64][]*record), queued: make(map[*Change]bool),
 	}
-	if config.Directory != "" {
-		t.storage.path = filepath.Join(config.Directory, fmt.Sprintf("%s%016x%s", t.namePrefix, config.MountID, fileSuffix))
-	}
-	return t
 }
 
 func (t *Table) lock() {
@@ -108,16 +104,15 @@ func (t *Table) TakeOver(buffered map[uint64]*Change) {
 	t.loadOnce.Do(func() {
 		t.mutex.Lock()
 		defer t.unlock()
-		if t.storage.path == "" {
-			return
-		}
 		used, err := t.storage.open(0)
 		for _, stored := range used {
 			fileID := stored.fileID.Load()
 			if change := buffered[fileID]; change != nil && !stored.isLost {
 				change.records = append(change.records, stored)
-			} else {
+			} else if buffered != nil || stored.continueAfterCrash() {
 				t.loseRecord(stored)
+			} else {
+				t.storage.removeRecord(stored)
 			}
 		}
 		if err == nil && buffered == nil {
@@ -131,12 +126,11 @@ func (t *Table) TakeOver(buffered map[uint64]*Change) {
 
 // importEarlierMounts continues the losses of the applications that have outlived a mount at the same path.
 func (t *Table) importEarlierMounts() (result error) {
-	for _, path := range t.storage.findEarlierFiles(t.namePrefix) {
+	for _, path := range t.storage.findEarlierFiles(filepath.Base(t.config.PathPrefix)) {
 		err := visitFile(path, func(fileID uint64, fields recordFields) error {
-			if fields.isSettled() || !callers.IsThreadRunning(fields.rootID) {
+			if !fields.continueAfterCrash() || !callers.IsThreadRunning(fields.rootID) {
 				return nil
 			}
-			fields.firstExemptID = min(fields.firstExemptID, 1)
 			added, err := t.storage.addRecord(fileID, &fields)
 			if err == nil {
 				t.loseRecord(added)
@@ -181,6 +175,7 @@ func (t *Table) AddWrite(change *Change, write Write) (*Change, error) {
 	}
 	t.lock()
 	defer t.unlock()
+	change.hasInheritedLock = change.hasInheritedLock || write.HasInheritedLock
 	var last *record
 	if count := len(change.records); count > 0 {
 		last = change.records[count-1]
@@ -268,16 +263,20 @@ func (t *Table) Overwrite(fileID uint64, start, end int64) {
 func (t *Table) Truncate(fileID uint64, size int64) { t.Overwrite(fileID, size, math.MaxInt64) }
 
 // Lose precedes the dropping of the bytes of change.
-func (t *Table) Lose(change *Change) {
+func (t *Table) Lose(change *Change, isLockLost bool) {
 	if change != nil {
 		t.lock()
 		defer t.unlock()
+		change.hasInheritedLock = change.hasInheritedLock && !isLockLost
 		t.loseChange(change)
 	}
 }
 
 func (t *Table) loseChange(change *Change) {
 	for _, lost := range change.records {
+		if change.hasInheritedLock {
+			lost.onlyHandleID = 0
+		}
 		t.loseRecord(lost)
 	}
 	change.records = nil

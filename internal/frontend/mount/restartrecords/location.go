@@ -62,6 +62,9 @@ func (l Location) NewLockFile() *File {
 	return &File{path: filepath.Join(l.directory, l.prefix+getLocksSuffix(l.deviceNumber))}
 }
 
+// GetPathPrefix returns the start of the paths of all files of the mount point.
+func (l Location) GetPathPrefix() string { return filepath.Join(l.directory, l.prefix) }
+
 func getLocksSuffix(deviceNumber uint64) string { return fmt.Sprint(".", deviceNumber, locksSuffix) }
 
 // ReadViews returns the content that the previous mount of the path has left.

@@ -47,6 +47,12 @@ func (t *Transaction) commit(r *request) error {
 	}
 	if err == nil {
 		t.recordChangedFiles()
+		t.volume.NoteTransaction(transaction.Mutations, func(key string) uint64 {
+			if observed := t.objects[key]; observed != nil {
+				return observed.base.FileID
+			}
+			return 0
+		})
 	}
 	t.finish(err)
 	return err

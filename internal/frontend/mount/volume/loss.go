@@ -47,7 +47,7 @@ func (f *File) addWriter(added writer) {
 
 // recordLoss precedes the dropping of f.WriteBuffer. It requires f.mutex.
 func (f *File) recordLoss(cause error) {
-	f.volume.losses.ranges.Lose(f.changedRanges)
+	f.volume.losses.ranges.Lose(f.changedRanges, f.WriteBuffer != nil && f.WriteBuffer.Fence.IsLost())
 	for _, lost := range f.writers {
 		lost.handle.setLoss(cause)
 	}

@@ -4,6 +4,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -29,9 +31,9 @@ func (f *File) writeAtOffset(r *request, offset int64, data []byte) (err error) 
 	if isInPlace {
 		// A synchronous write reports its own failure. One that only extends a file through a write-only descriptor is a log's append.
 		write.IsExempt = input.Flags&unix.O_DSYNC != 0 || !fstree.IsReadable(input.Flags) && offset >= known.Size
-		if !write.IsExempt && f.volume.Store.Locks.IsHeldByCaller(r) {
+		if isHolder, descendsFromHolder := f.volume.Store.Locks.FindCallersLocks(r); descendsFromHolder {
 			// Others wait for the unlock, and must be able to recover as after a crash of the holder.
-			write.OnlyHandleID = input.Fh
+			write.OnlyHandleID, write.HasInheritedLock = input.Fh, !isHolder
 		}
 		if f.changedRanges, err = table.AddWrite(f.changedRanges, write); err != nil {
 			return err
@@ -44,6 +46,21 @@ func (f *File) writeAtOffset(r *request, offset int64, data []byte) (err error) 
 		table.Overwrite(write.FileID, write.Start, write.End)
 	}
 	return nil
+}
+
+// NoteTransaction follows the commit of a view or a direct call. getFileID returns the FileID that a key had before.
+func (v *Volume) NoteTransaction(mutations []clientcore.Mutation, getFileID func(key string) uint64) {
+	table := v.losses.ranges
+	for index := 0; index < len(mutations) && !table.IsEmpty(); index++ {
+		switch mutation := mutations[index].GetWireMutation(); {
+		case mutation.Kind == object.Patch:
+			table.Overwrite(getFileID(mutation.Key), mutation.Number, mutation.Number+mutation.Value.GetSize())
+		case mutation.Kind == object.Truncate:
+			table.Truncate(getFileID(mutation.Key), mutation.Number)
+		case mutation.Kind == object.Put && mutation.FileID == 0:
+			table.Truncate(getFileID(mutation.Key), 0)
+		}
+	}
 }
 
 // getQueueDropCount returns zero without write-behind.

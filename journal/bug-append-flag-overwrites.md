@@ -1,0 +1,9 @@
+# `RWF_APPEND` overwrote the records of another site
+
+- **Found by** a model acting as tester, in two forms. `pwritev2` wrote at offset 0 of a file that its `open` had created and another site had created too. Through io_uring or `io_submit`, the write landed at the kernel's cached size in any file.
+- **Cause.** The request does not carry the flag. The mount skipped the inspection of the caller for every uncommitted file, although one without `O_TRUNC` may join another creator's content. For asynchronous calls the inspection shows no flags, and the write counted as positional.
+- **Fix.** Only a replacement skips the inspection. An asynchronous write that starts at the cached size is the same under both readings only if the file ends there. So it fails with `ESTALE` if the size differs, and its commit has the condition `IfSize`. The kernel's rollback then fetches the size, and a repetition succeeds.
+- **Rejected.** The submission entries of a ring can be read from the process's memory, but a slot may be reused while its operation runs.
+- **Test.** `TestAppendFlagOnNewFileKeepsRecordsOfOtherCreator`, `TestAsynchronousAppendFlagOverwritesNothing`, `TestBufferedAsynchronousAppendFlagOverwritesNothing`.
+- **Cost.** One inspection for each write to a file that was created without `O_TRUNC`. Asynchronous positional writes that extend a file get `ESTALE` if another site changes its size at the same time.
+- **Remains.** After a crash of the worker the cached size is unknown until the next `fstat`, and the first such write has no condition.
