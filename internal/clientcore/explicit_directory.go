@@ -11,7 +11,7 @@ import (
 // Code that copies or moves an object uses Put, and keeps the attributes of its source.
 func NewExplicitPut(key string, value Value) Mutation {
 	put := Put(key, value)
-	put.isExplicit = object.IsDirectory(key)
+	put.isExplicit = object.IsDirectory(key) && value.GetSize() == 0
 	return put.WithAttributes(Attributes{}, 0)
 }
 
