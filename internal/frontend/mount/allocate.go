@@ -26,6 +26,9 @@ func (fs *fileServer) allocateFile(r *request) error {
 	if input.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
 		return unix.EOPNOTSUPP
 	}
+	if input.Mode == 0 {
+		r.ReleaseData = open.Node.BeginResize(r.Pid, input.Offset+input.Length)
+	}
 	err = fstree.CheckFileSize(input.Offset + input.Length)
 	if err == nil {
 		err = removePrivileges(r, open)

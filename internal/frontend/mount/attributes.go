@@ -142,6 +142,7 @@ func (fs *attributeServer) setAttributes(r *request) error {
 		return err
 	}
 	if input.Valid&fuse.FATTR_SIZE != 0 {
+		r.ReleaseData = subject.node.BeginResize(r.Pid, input.Size)
 		fs.cache.UnpinMappings(r, subject.node)
 	}
 	if isDone, err := subject.answerRollback(r, input); isDone {

@@ -7,6 +7,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
@@ -33,7 +34,10 @@ func (fs *attributeServer) getAttributes(r *request) (err error) {
 		return err
 	}
 	s.isSeek = input.Flags()&fuse.FUSE_GETATTR_FH != 0 && s.open != nil
-	resizeCount := s.node.GetResizeCount()
+	start, err := s.node.BeginStat(volume.Caller{Request: r})
+	if err != nil {
+		return err
+	}
 	s.found, err = fs.statWithTimes(r, &s.target)
 	if err == nil && s.node.Directory == nil && !s.isSeek {
 		var named *fstree.Entry
@@ -45,7 +49,7 @@ func (fs *attributeServer) getAttributes(r *request) (err error) {
 		}
 	}
 	if err == nil && s.node.FileType == unix.S_IFREG {
-		err = s.prepareReply(r, resizeCount)
+		err = s.prepareReply(r, start)
 	}
 	if err == nil && s.open == nil && (s.node.FileType != s.found.GetMode()&unix.S_IFMT || s.node.IsMappedTo(&s.found)) {
 		// The path needs another node.
@@ -58,7 +62,7 @@ func (fs *attributeServer) getAttributes(r *request) (err error) {
 }
 
 // prepareReply brings the kernel's size and pages, and the passes, in line with s.found.
-func (s *statRequest) prepareReply(r *request, resizeCount uint32) error {
+func (s *statRequest) prepareReply(r *request, start kernelcache.StatStart) error {
 	fs := s.fs
 	err := s.identify(r)
 	for err == nil && fs.cache.WaitForOlderMappers(volume.Caller{Request: r}, s.node, &s.found) {
@@ -74,9 +78,9 @@ func (s *statRequest) prepareReply(r *request, resizeCount uint32) error {
 		return err
 	}
 	if s.isSeek {
-		err = fs.cache.SyncSizeAtSeek(r, s.open, &s.found)
+		err = fs.cache.SyncSizeAtSeek(volume.Caller{Request: r}, s.open, &s.found)
 	} else {
-		fs.cache.SyncSizeAtStat(volume.Caller{Request: r}, s.node, s.open, &s.found, resizeCount)
+		fs.cache.SyncSizeAtStat(volume.Caller{Request: r}, s.node, s.open, &s.found, start)
 	}
 	if err == nil && s.node.Tree == fstree.Tree(fs.volume) && !s.isHidden {
 		s.noteShownSize(r)

@@ -81,13 +81,19 @@ func (c *Cache) getSizeAndWriter(n *Node, f Content) (int64, *OpenFile) {
 }
 
 // SyncSizeAtStat precedes the reply to a stat that shows found. It makes the kernel ignore the
-// size in that reply, which the caller still gets, unless the node can have it. resizeCount
-// is that of the node from before found was read.
-func (c *Cache) SyncSizeAtStat(r Caller, n *Node, open *OpenFile, found *fstree.Entry, resizeCount uint32) {
+// size in that reply, which the caller still gets, unless the node can have it.
+func (c *Cache) SyncSizeAtStat(r Caller, n *Node, open *OpenFile, found *fstree.Entry, start StatStart) {
 	defer c.bypassOutdatedMappings(r, n, open, found)
 	f := open.getContent()
-	pages := n.pages.Load()
 	isWithheld := open == nil && c.hasOtherWriteBufferSize(n, found.Size) || c.nodes.hasLaterCommit(n, found)
+	if !isWithheld && n.isInVolume && found.WriteBuffer == nil && found.Size > 0 && c.mayIgnoreGrowth(n, found.Size, start) {
+		r.GetContext()
+		_ = c.resizeForReader(n, func() error {
+			c.resize(r, n, nil, &found.Info, true)
+			return nil
+		})
+	}
+	pages := n.pages.Load()
 	if !isWithheld && found.WriteBuffer == nil && c.nodes.hasRewrite(n) {
 		// The kernel might apply the reply during a seek of the rewrite.
 		c.SyncSize(r, n, nil, &found.Info)
@@ -104,9 +110,23 @@ func (c *Cache) SyncSizeAtStat(r Caller, n *Node, open *OpenFile, found *fstree.
 	c.nodes.mutex.Lock()
 	defer c.nodes.mutex.Unlock()
 	// After a concurrent change the kernel ignores this reply, but would accept its size from the next lookup.
-	if n.resizeCount.Load() == resizeCount {
+	if n.resizeCount.Load() == start.resizeCount {
 		n.setSize(found.Size)
 	}
+}
+
+// mayIgnoreGrowth reports whether the kernel may keep a cached size below size, although the reply to a stat has that.
+// It ignores every reply during a resize, and each that a write overlaps. The latter matters only to a transfer.
+func (c *Cache) mayIgnoreGrowth(n *Node, size int64, start StatStart) bool {
+	if start.followsResize || n.lastResize.Load() != nil {
+		// The result of a resize that has ended since the start may be later than size.
+		return n.resizeCount.Load() == start.resizeCount
+	} else if n.resizeCallCount.Load() != start.resizeCallCount {
+		return false
+	}
+	c.nodes.mutex.Lock()
+	defer c.nodes.mutex.Unlock()
+	return size > n.size && n.pages.Load() == nil && n.hasOpenFile(fstree.IsWritable) && n.hasOpenFile(fstree.CanTransfer)
 }
 
 // WithholdAttributes makes the kernel pass the reply to the caller without caching it.
@@ -169,7 +189,7 @@ func (t *Table) hasLaterWrites(n *Node, found *fstree.Entry) bool {
 
 // SyncSizeAtSeek precedes the reply to a seek from the end, which returns the cached size. So
 // that size must be exact, whatever pages the node has.
-func (c *Cache) SyncSizeAtSeek(r fstree.Waiter, open *OpenFile, found *fstree.Entry) (err error) {
+func (c *Cache) SyncSizeAtSeek(r Caller, open *OpenFile, found *fstree.Entry) (err error) {
 	n, f := open.Node, open.getContent()
 	err = n.poll.cancelPoll(r)
 	if err == nil && found.WriteBuffer != nil && c.nodes.hasRewrite(n) {
@@ -184,6 +204,11 @@ func (c *Cache) SyncSizeAtSeek(r fstree.Waiter, open *OpenFile, found *fstree.En
 		c.SyncSize(r, n, nil, new(markReplacement(f, found.Info)))
 	}
 	if f != nil && (hasPages || found.Size != c.nodes.GetSize(n)) {
+		if found.WriteBuffer != nil && !f.IsDirty() && !c.nodes.hasOtherReader(n, r.GetThreadID()) {
+			// The caller sees its own rewrite through another descriptor. The lookup would find the committed size.
+			open.forcedSize.Store(new(found.Size))
+			defer open.forcedSize.Store(nil)
+		}
 		err = c.refreshSize(r, open)
 	}
 	if f == nil || isUnreachable(err) {
@@ -191,6 +216,13 @@ func (c *Cache) SyncSizeAtSeek(r fstree.Waiter, open *OpenFile, found *fstree.En
 		return nil
 	}
 	return err
+}
+
+// hasOtherReader reports whether another thread has opened n for reading.
+func (t *Table) hasOtherReader(n *Node, threadID uint32) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(n.openFiles, func(open *OpenFile) bool { return fstree.IsReadable(open.Flags) && open.openerThreadID != threadID })
 }
 
 // keepsSizeAtLookup reports whether a lookup must repeat the cached size, because the committed
@@ -257,9 +289,6 @@ func (c *Cache) getMaxSize(n *Node) int64 {
 	defer c.nodes.mutex.Unlock()
 	return n.maxSize
 }
-
-// GetResizeCount returns the number of local changes of the size.
-func (n *Node) GetResizeCount() uint32 { return n.resizeCount.Load() }
 
 // NoteResize precedes a reply whose size the kernel applies in any case.
 func (t *Table) NoteResize(n *Node, size int64) {

@@ -78,6 +78,10 @@ type Node struct {
 	readerResizeCount atomic.Int32
 	// resizeCount counts the local changes of size. Reading it needs no mutex.
 	resizeCount atomic.Uint32
+	// resizeCallCount counts the calls of BeginResize, and lastResize is the latest until the kernel is known to
+	// have applied it. They need no mutex.
+	resizeCallCount atomic.Uint32
+	lastResize      atomic.Pointer[resizeCall]
 }
 
 // directoryState is the part of a node that only a directory has. Table.mutex guards it.
