@@ -4,5 +4,5 @@
 - **Cause.** These calls committed every buffer of the file. Any change of attributes, the writer's too, also counted as an append, which commits a rewrite that began with `ftruncate`.
 - **Fix.** They act on the committed version, and the rewrite follows as it does after a call on another mount. A new file has no such version, so its name or attributes change in memory and commit with it.
 - **Cost.** Until the first commit of a new file, another process's change of its name or attributes is as durable as the file.
-- **Test.** `TestCallsOfOtherProcessCommitNoPartOfRewrite`.
+- **Test.** `TestCallsOfOtherProcessCommitNoPartOfRewrite`, `TestLockOfOtherProcessCommitsNoPartOfRewrite`.
 - **Remains.** A rename of a new file over another, or with `RENAME_NOREPLACE`, needs a commit and takes what has been written. Waiting for the writer cannot help, because the rename holds the inode's lock, which an extending write needs.

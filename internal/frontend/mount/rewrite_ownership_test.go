@@ -165,3 +165,42 @@ func TestLastChangeOfModeBesideRewriteStays(t *testing.T) {
 		require.Equal(t, expected, must(os.Stat(b.getPath(name))).Mode())
 	}
 }
+
+func TestWriteBesideRewriteOfOtherProcessIsWrittenBack(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("existing", "old")
+	for name, opening := range map[string]string{"new": openWithTruncation, "existing": openAndTruncate} {
+		// A rewrite with a seek is never published by its age.
+		finish := a.startRewrite(name, opening+`; os.pwrite(d, b"x", 1)`)
+		writeAt(t, a.open(name, unix.O_WRONLY), 0, "F")
+		waitUntil(t, "the write is committed", func() bool {
+			content, _ := os.ReadFile(b.getPath(name))
+			return string(content) == "First;"
+		})
+		finish()
+	}
+}
+
+func TestRestartedRewriteStreamsAgain(t *testing.T) {
+	a, _, _ := startMounts(t)
+	rewrite, block := a.open("f", unix.O_WRONLY|unix.O_CREAT|unix.O_TRUNC), make([]byte, 8<<20)
+	must(rewrite.WriteAt(block, 0))
+	streamingSize := a.getStatistics().DirtyBytes
+	check(t, rewrite.Truncate(0))
+	must(rewrite.WriteAt(block, 0))
+	// Content that stayed in memory would be committed in part at 64 MiB.
+	require.LessOrEqual(t, a.getStatistics().DirtyBytes, streamingSize)
+	check(t, rewrite.Close())
+	require.EqualValues(t, len(block), must(os.Stat(a.getPath("f"))).Size())
+}
+
+func TestLockOfOtherProcessCommitsNoPartOfRewrite(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "old")
+	finish, holder := a.startRewrite("f", openAndTruncate), a.open("f", unix.O_RDONLY)
+	check(t, flock(holder, unix.LOCK_SH))
+	check(t, flock(holder, unix.LOCK_UN))
+	b.expectContent("f", "old")
+	finish()
+	b.expectContent("f", "first;second;")
+}

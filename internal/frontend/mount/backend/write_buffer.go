@@ -165,6 +165,10 @@ func (d *WriteBuffer) ApplyChange(w waiter, c *fstree.Change) error {
 // Truncate sets the size. After an error the buffer must be discarded.
 func (d *WriteBuffer) Truncate(w waiter, size int64) error {
 	d.Rewrite.BeginChange(clock.Now(), d.Size, size, 0)
+	if size == 0 && d.Uploader != nil {
+		// The next sequential writes start a new upload.
+		d.dropWrites()
+	}
 	if err := d.FinishUpload(w); err != nil {
 		return err
 	}
@@ -408,10 +412,15 @@ func (d *WriteBuffer) FlattenRanges(w waiter) error {
 	}
 	rewrite := d.Rewrite
 	defer func() { d.Rewrite = rewrite }()
+	d.dropWrites()
+	return d.Write(w, 0, content)
+}
+
+// dropWrites discards Lower and Ranges. Appended must be empty.
+func (d *WriteBuffer) dropWrites() {
 	d.Discard()
 	d.Ranges, d.Lower, d.LowerOffset, d.Uploader, d.UploadedSize = nil, clientcore.Value{}, 0, nil, 0
 	d.isUploading, d.HasUploadBuffer = false, false
-	return d.Write(w, 0, content)
 }
 
 // MaxFlattenedSize bounds the memory of FlattenRanges.

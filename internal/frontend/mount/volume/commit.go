@@ -128,7 +128,7 @@ func (f *File) writeBack(w waiter) error {
 	}
 	isRetry := f.state.GetState().Phase == openfile.Sealed
 	isRewrite := writeBuffer.IsReplacement() || f.isPending() && len(writeBuffer.Appended) == 0
-	if isRewrite && !isRetry && !writeBuffer.Rewrite.CountInterval(writeBuffer.Size) {
+	if isRewrite && !isRetry && !f.hasSecondWriter() && !writeBuffer.Rewrite.CountInterval(writeBuffer.Size) {
 		f.scheduleWriteBack()
 		return nil
 	}

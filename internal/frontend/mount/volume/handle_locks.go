@@ -37,9 +37,11 @@ func (h *Handle) PrepareLockCall(r *request, lockType uint32) (fileID uint64, er
 			// An unlock frees the lock even after an error.
 			return h.LockedFileID.Load(), err
 		}
-		if lockType == unix.F_UNLCK {
-			err = f.commitIfLinked(r)
-		} else if !f.IsUnlinked() {
+		switch {
+		case f.IsUnlinked() || f.sharesRewriteOfOther(r.Pid):
+		case lockType == unix.F_UNLCK:
+			err = f.commit(r)
+		default:
 			err = f.commitOrKeep(r)
 		}
 		f.mutex.Unlock()
@@ -146,7 +148,7 @@ func (f *File) CommitWrites(w waiter, release filelock.Release) error {
 		return err
 	}
 	defer f.mutex.Unlock()
-	if !f.IsUnlinked() {
+	if !f.IsUnlinked() && (release.Relation == filelock.HolderWriter || !f.sharesRewriteOfOther(release.ProcessID)) {
 		_ = f.commit(w)
 	}
 	return nil
@@ -157,7 +159,12 @@ func (f *File) IsCreating() bool { return f.IsNew && f.isPending() }
 
 // CommitWrites implements filelock.Descriptor.
 func (h *Handle) CommitWrites(w waiter, release filelock.Release) error {
-	return h.File.Load().CommitWrites(w, release)
+	f := h.File.Load()
+	if f.isDirty.Load() && !f.isPending() {
+		// The shared buffer may hold another process's rewrite. Its fence tells whether that belongs to the holder.
+		release.Relation = filelock.GroupWriter
+	}
+	return f.CommitWrites(w, release)
 }
 
 // GetDirectory implements filelock.Descriptor.

@@ -175,3 +175,18 @@ func (f *File) isRewrittenByOther(threadID uint32) bool {
 		return fstree.IsAppending(h.flags) || callers.MayInheritFrom(threadID, cmp.Or(f.openerProcessID, h.OpenerThreadID))
 	})
 }
+
+// hasSecondWriter reports whether another descriptor than the one that began the rewrite of f has written to its
+// buffer. That write is due like any in place. It requires f.mutex.
+func (f *File) hasSecondWriter() bool {
+	rewriters := f.getRewriters()
+	return len(rewriters) > 0 && slices.ContainsFunc(f.writers, func(other writer) bool {
+		return other.handle != rewriters[0] && other.lockOwner != openerProcess && (!f.isPending() || other.handle.flags&unix.O_TRUNC == 0)
+	})
+}
+
+// sharesRewriteOfOther reports whether the buffer that the descriptors of f share holds nothing but the rewrite of
+// another process than the thread's. It requires f.mutex.
+func (f *File) sharesRewriteOfOther(threadID uint32) bool {
+	return !f.isPending() && f.isRewrittenByOther(threadID) && !f.hasSecondWriter()
+}

@@ -24,6 +24,8 @@ const (
 	// Within one process, only the intervals in which it is idle count, up to
 	// maxWriterWaitCount in all: a busy one may just not have scheduled its writer.
 	maxWriterWaitCount = 50
+	// A writer that adds minStreamedSize during a wait is streaming. It is always in a write, so that restarts no wait.
+	minStreamedSize = 4 << 20
 )
 
 // isWriterDelayed reports whether the mount may be delaying the writer of a pending file, in a
@@ -51,9 +53,13 @@ func isWriterDelayed(f *File, callerThreadID uint32) bool {
 // true if the file stays open, so that the caller must use its uncommitted state.
 func (f *File) WaitForWriter(r waiter, threadID uint32, isImmediate bool) (bool, error) {
 	var activity callers.ProcessActivity
+	initialSize := f.writeBufferSize.size.Load()
 	for count, idleCount := 0, 0; ; count++ {
 		if count > 0 && isWriterDelayed(f, threadID) {
-			count, idleCount = 0, 0
+			idleCount = 0
+			if f.writeBufferSize.size.Load() < initialSize+minStreamedSize {
+				count = 0
+			}
 		}
 		if count > 0 && f.volume.Pause.IsActive() {
 			// A deferred writer is not idle.
