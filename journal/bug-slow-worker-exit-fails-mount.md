@@ -1,10 +1,10 @@
 # A slow exit of the worker made an orderly stop fail
 
-**Found by** a model, when a test of locks failed in its cleanup on an overloaded host.
+**Found by** a model, which read the code after a test had failed with this message. That failure had another cause (`bug-stop-blocks-on-descriptor-copy.md`), and only the test below has shown this one.
 
 **How it showed.** After `SIGTERM` the mount exited with status 1 and "killed, but blocked in the kernel", and aborted its connection instead of unmounting.
 
-**Cause.** The supervisor takes an exit that sleeps in the kernel for 0.4 s for a worker that waits for its own reply. An orderly exit can sleep that long on a busy host.
+**Cause.** The supervisor takes an exit that sleeps in the kernel for 0.4 s for a worker that waits for its own reply. An orderly exit can sleep that long too.
 
 **Fix.** When the mount is ending anyway, the supervisor waits 10 s more for the real status. A restart of the worker does not wait, because a wrong guess is harmless there.
 

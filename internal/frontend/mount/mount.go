@@ -213,6 +213,7 @@ func (m *mounted) wait(ctx context.Context, unmount func() error) error {
 		return err
 	case <-ctx.Done():
 		err := unmount()
+		callers.StopCopies()
 		m.fs.server.Stop()
 		return errors.Join(err, <-m.done)
 	}

@@ -2,7 +2,6 @@ package callers
 
 import (
 	"errors"
-	"fmt"
 	"math"
 
 	"golang.org/x/sys/unix"
@@ -63,13 +62,10 @@ func (c *Call) GetDescriptor() int32 { return int32(c.arguments[0]) }
 
 // UseDescriptorCopy calls use with a copy of a descriptor of the thread. It returns EBADF unless that is a regular file.
 func UseDescriptorCopy(threadID uint32, descriptor int32, use func(duplicate int) error) error {
-	closed := make(chan struct{})
-	openCopies.Store(closed, nil)
-	duplicate, err := copyDescriptor(threadID, descriptor)
-	// A close may wait for a lock that the caller holds.
-	defer func() { go closeCopy(duplicate, closed) }()
+	duplicate, release, err := openCopy(threadID, descriptor)
+	defer release()
 	if err != nil {
-		return fmt.Errorf("copy descriptor %d of thread %d: %w", descriptor, threadID, err)
+		return err
 	}
 	var stat unix.Statx_t
 	_ = unix.Statx(duplicate, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &stat)

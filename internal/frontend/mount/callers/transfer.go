@@ -7,6 +7,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 )
@@ -231,6 +232,31 @@ func WaitForCopies() {
 	}
 }
 
+// isStopping refuses new copies.
+var isStopping atomic.Bool
+
+// StopCopies returns once this process has no copy and makes none. It precedes the end of the mount's
+// server, because the close of a copy waits for the server's reply, and nothing could end the process then.
+func StopCopies() {
+	isStopping.Store(true)
+	WaitForCopies()
+}
+
+// openCopy is copyDescriptor for a descriptor on the mount. release is also due after an error.
+func openCopy(threadID uint32, descriptor int32) (duplicate int, release func(), _ error) {
+	closed := make(chan struct{})
+	openCopies.Store(closed, nil)
+	duplicate, err := -1, error(unix.ENOTCONN)
+	if !isStopping.Load() {
+		duplicate, err = copyDescriptor(threadID, descriptor)
+	}
+	if err != nil {
+		err = fmt.Errorf("copy descriptor %d of thread %d: %w", descriptor, threadID, err)
+	}
+	// A close may wait for a lock whose holder waits for the caller's reply.
+	return duplicate, func() { go closeCopy(duplicate, closed) }, err
+}
+
 func closeCopy(descriptor int, closed chan struct{}) {
 	if descriptor >= 0 {
 		_ = unix.Close(descriptor)
@@ -240,13 +266,10 @@ func closeCopy(descriptor int, closed chan struct{}) {
 }
 
 func setDirect(threadID uint32, descriptor int32, inode uint64) (wasSet bool, _ error) {
-	closed := make(chan struct{})
-	openCopies.Store(closed, nil)
-	duplicate, err := copyDescriptor(threadID, descriptor)
-	// A close may wait for a lock whose holder waits for the caller's reply.
-	defer func() { go closeCopy(duplicate, closed) }()
+	duplicate, release, err := openCopy(threadID, descriptor)
+	defer release()
 	if err != nil {
-		return false, fmt.Errorf("copy descriptor %d of thread %d: %w", descriptor, threadID, err)
+		return false, err
 	}
 	// Another thread may have reused the number.
 	var stat unix.Statx_t
