@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/rpc/clientwire"
@@ -61,13 +60,19 @@ func (c *Client) GetPolicies(ctx context.Context, kind object.PolicyKind, name s
 }
 
 func (c *Client) changePolicy(ctx context.Context, mutation object.Mutation, conditions ...Condition) (CommitResult, error) {
+	return c.changePolicyBy(ctx, func(transaction Transaction) (CommitResult, error) { return c.Commit(ctx, transaction) }, mutation, conditions...)
+}
+
+func (c *Client) changePolicyBy(
+	ctx context.Context, commit func(Transaction) (CommitResult, error), mutation object.Mutation, conditions ...Condition,
+) (CommitResult, error) {
 	if !c.identity.GetCredential().Admin {
 		return CommitResult{}, fmt.Errorf("the credential is not an administrator's: %w", ErrPermission)
 	}
 	if err := c.CheckFinalized(ctx); err != nil {
 		return CommitResult{}, err
 	}
-	return c.Commit(ctx, Transaction{Conditions: conditions, Mutations: []Mutation{{wire: clientwire.Mutation{Mutation: mutation}}}})
+	return commit(Transaction{Conditions: conditions, Mutations: []Mutation{{wire: clientwire.Mutation{Mutation: mutation}}}})
 }
 
 // PutPolicy creates or replaces the policy with name, if conditions hold. It needs an administrator's credential.
@@ -206,8 +211,7 @@ func (s *Snapshot) CommitCopies(ctx context.Context, guard Condition, sources []
 	for index := range sources {
 		keys[index] = sources[index].Key
 	}
-	// A version leaves its key at most once, so the conflicts end.
-	return conflict.Retry(ctx, func() error {
+	attemptCommit := func() error {
 		current, err := namespaceStore{s.client}.ReadInfos(ctx, keys)
 		if err != nil {
 			return err
@@ -225,7 +229,14 @@ func (s *Snapshot) CommitCopies(ctx context.Context, guard Condition, sources []
 			return fmt.Errorf("the snapshot no longer has key %q: %w", object.GetObjectKey(failed.Key), ErrExpired)
 		}
 		return err
-	})
+	}
+	// A version leaves its key at most once, so each source fails at most one attempt.
+	for remainingCount := len(sources); ; remainingCount-- {
+		err := attemptCommit()
+		if failed, isConflict := errors.AsType[*ConflictError](err); !isConflict || failed.Key == guard.Key || remainingCount == 0 {
+			return err
+		}
+	}
 }
 
 // SnapshotSpace is the replaced and deleted versions that a snapshot keeps. A version counts with its whole

@@ -96,9 +96,9 @@ func (m *Mutation) ChangesPolicy() bool {
 	return m.Attributes.Fields != "" && m.Attributes.Fields.Get(tagPolicy) != ""
 }
 
-// GetPolicyChange returns the mutation of a transaction that changes a policy, or nil. It is the only one.
+// GetPolicyChange returns the mutation of a transaction that changes a policy, or nil. It is the first one.
 func (t *Transaction) GetPolicyChange() *Mutation {
-	if len(t.Mutations) == 1 && t.Mutations[0].ChangesPolicy() {
+	if len(t.Mutations) > 0 && t.Mutations[0].ChangesPolicy() {
 		return &t.Mutations[0]
 	}
 	return nil
@@ -144,9 +144,18 @@ func (p *Policy) Validate(name string) error {
 // maxScheduleNameLength leaves room for the time in the names of the schedule's snapshots.
 const maxScheduleNameLength = 100
 
-// validatePolicy returns an error unless m, one of mutationCount, keeps the records under PolicyPrefix
+// mayChangePolicy reports whether the mutation at index is the first, and is followed by at most one internal record, such as an S3 receipt.
+func (t *Transaction) mayChangePolicy(index int) bool {
+	if len(t.Mutations) != 2 {
+		return len(t.Mutations) == 1
+	}
+	key := t.Mutations[1].Key
+	return index == 0 && strings.HasPrefix(key, ReservedPrefix) && !strings.HasPrefix(key, PolicyPrefix) && !IsRetainedKey(key)
+}
+
+// validatePolicy returns an error unless m keeps the records under PolicyPrefix
 // equal to the executors' sets. A SetAttributes renews a pin, and changes no policy.
-func (m *Mutation) validatePolicy(mutationCount int) error {
+func (m *Mutation) validatePolicy(mayChangePolicy bool) error {
 	isPolicyKey := strings.HasPrefix(m.Key, PolicyPrefix) && m.Key != PolicyPrefix
 	if !m.ChangesPolicy() {
 		if isPolicyKey && m.Kind != SetAttributes && m.Kind != Relayout {
@@ -158,7 +167,7 @@ func (m *Mutation) validatePolicy(mutationCount int) error {
 	name, hasPrefix := strings.CutPrefix(m.Key, policy.Kind.GetKey(""))
 	isPlain := m.Kind == Delete || m.Kind == Put && len(m.Value) == 0 && m.Fields == "" && m.Generation == 0
 	switch {
-	case !isFound || !hasPrefix || !isPlain || mutationCount != 1:
+	case !isFound || !hasPrefix || !isPlain || !mayChangePolicy:
 		return fmt.Errorf("a policy needs a transaction with one Put or Delete of its own key, not of %.200q: %w", m.Key, ErrInvalid)
 	case m.Kind == Delete:
 		return nil

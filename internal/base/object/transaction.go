@@ -239,7 +239,7 @@ func (t *Transaction) Validate() error {
 	restoreCount := 0
 	for index := range t.Mutations {
 		m := &t.Mutations[index]
-		if err := cmp.Or(m.validate(), m.validatePolicy(len(t.Mutations)), m.validateRetention(), m.validateExpiry()); err != nil {
+		if err := cmp.Or(m.validate(), m.validatePolicy(t.mayChangePolicy(index)), m.validateRetention(), m.validateExpiry()); err != nil {
 			return fmt.Errorf("mutation %d: %w", index, err)
 		}
 		if m.GetRestoredVersion() != 0 {
