@@ -253,6 +253,7 @@ func (e *evaluation) applyMutation(index int) Status {
 		return status
 	}
 	var record Record
+	reserved := e.getReservedRecord(mutation, previous)
 	switch {
 	case mutation.Kind == Delete:
 		if previous == nil {
@@ -269,7 +270,7 @@ func (e *evaluation) applyMutation(index int) Status {
 		}
 		e.applyRelayout(mutation, previous)
 		return StatusApplied
-	case previous != nil && !e.transaction.IsLegacy && mutation.isDeferredBy(previous, e.version), e.isDeferredByReader(mutation, previous):
+	case previous != nil && !e.transaction.IsLegacy && mutation.isDeferredBy(previous, e.version), e.isDeferredByReader(mutation, reserved):
 		return StatusStale
 	case previous == nil && !mutation.Kind.IsCreating():
 		return StatusNotFound
@@ -296,7 +297,7 @@ func (e *evaluation) applyMutation(index int) Status {
 	}
 	e.updateContentHistory(&record, previous, mutation)
 	e.updateCommitSecond(&record, previous)
-	e.keepReadReservation(&record, previous)
+	e.keepReadReservation(&record, reserved)
 	record.Merge(&mutation.Attributes, mutation.Mask)
 	e.updateExpiry(&record, mutation)
 	e.applyNextVersionRule(mutation.Key, &record)

@@ -21,13 +21,15 @@ const (
 	tagCommitDelay codec.Tag = 8
 	// tagReadReservation holds a ReadReservation, in an Info and in a Relayout that changes nothing else.
 	tagReadReservation codec.Tag = 9
+	// tagCommitAdvance holds the seconds by which the second of ChangeTime exceeds Info.GetCommitSecond. It needs protocol.V6.
+	tagCommitAdvance codec.Tag = 10
 	// tagPolicy holds a Policy, in the Attributes of its record and of the mutations that change it.
 	tagPolicy codec.Tag = 16
 	// tagRetainedEnd holds the result of Info.GetRetainedEnd.
 	tagRetainedEnd codec.Tag = 17
 	// tagRestore holds the argument of Mutation.MarkRestore.
 	tagRestore codec.Tag = 18
-	// tagOriginalVersion holds the version of a restore and the result of Info.GetOriginalVersion for it.
+	// tagOriginalVersion holds the version of a restore and the results of Info.GetOriginalVersion and GetOriginalFileID for it.
 	tagOriginalVersion codec.Tag = 19
 	// tagExpiry holds an Expiry, in an Info.
 	tagExpiry codec.Tag = 24

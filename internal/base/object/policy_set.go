@@ -186,9 +186,16 @@ func (s *PolicySet) visitRetainers(search policySearch, key string, start, end, 
 	if s == nil || start >= end {
 		return true
 	}
+	windows := s.lists[PolicyWindow]
+	if isInternalKey(key) {
+		// Full disks accept the changes of locks and receipts, of which a window would keep every one.
+		windows = nil
+	}
 	return search(s.lists[PolicySnapshot], key, start, end, visit) && search(s.lists[PolicyPin], key, start, end, visit) &&
-		search(s.lists[PolicyWindow], key, 0, end, func(window *ActivePolicy) bool { return window.GetHorizon(now) >= end || visit(window) })
+		search(windows, key, 0, end, func(window *ActivePolicy) bool { return window.GetHorizon(now) >= end || visit(window) })
 }
+
+func isInternalKey(key string) bool { return strings.HasPrefix(key, ReservedPrefix) && key != RootKey }
 
 func stopSearch(*ActivePolicy) bool { return false }
 

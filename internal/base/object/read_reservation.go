@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/codec"
+	"tierstore.example/tierstore/internal/base/protocol"
 )
 
 // ReadReservationLifetime is the log time after which a read reservation that was not released ends.
@@ -62,6 +63,18 @@ func (e *evaluation) getReadReservation(record *Record) (ReadReservation, bool) 
 	}
 	reservation, isFound := findReadReservation(record.Fields)
 	return reservation, isFound && e.version <= reservation.deadline
+}
+
+// getReservedRecord returns the record whose reservation applies to mutation. A transaction that deletes
+// a key and creates it again replaces it, and must not end a reservation that a Put would keep.
+func (e *evaluation) getReservedRecord(mutation *Mutation, previous *Record) *Record {
+	if previous != nil || !mutation.Kind.IsCreating() || e.transaction.ClusterVersion < protocol.V6 {
+		return previous
+	}
+	if _, isDeleted := e.findWrite(mutation.Key); !isDeleted {
+		return nil
+	}
+	return e.state.GetRecord(mutation.Key)
 }
 
 // isDeferredByReader reports whether mutation, which is no Delete or Relayout, must wait for a read of record.

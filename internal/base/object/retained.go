@@ -96,12 +96,24 @@ func (m *Mutation) GetRestoredVersion() Timestamp {
 
 // GetOriginalVersion returns the version of which this one is an unchanged restore, or else Version.
 func (i *Info) GetOriginalVersion() Timestamp {
+	version, _ := i.getOrigin()
+	return version
+}
+
+// GetOriginalFileID returns the FileID that the result of GetOriginalVersion had.
+func (i *Info) GetOriginalFileID() uint64 {
+	_, fileID := i.getOrigin()
+	return fileID
+}
+
+func (i *Info) getOrigin() (_ Timestamp, fileID uint64) {
 	restoredAt, remainder := decodeTimestamp(i.Fields.Get(tagOriginalVersion))
 	if restoredAt == 0 || restoredAt != i.Version {
-		return i.Version
+		return i.Version, i.FileID
 	}
-	original, _ := decodeTimestamp(remainder)
-	return original
+	original, remainder := decodeTimestamp(remainder)
+	fileID, _ = binary.Uvarint([]byte(remainder))
+	return original, fileID
 }
 
 // findRestoreSource returns the record that mutation restores over previous. It is nil if mutation
@@ -127,7 +139,8 @@ func restoreRecord(record, previous, source *Record) {
 	changeTime := record.ChangeTime
 	record.Size, record.Value, record.Tree, record.Attributes = source.Size, source.Value, source.Tree, source.Attributes
 	record.ChangeTime = changeTime
-	record.Fields = record.Fields.With(tagOriginalVersion, encodeTimestamp(record.Version)+encodeTimestamp(source.GetOriginalVersion()))
+	origin := encodeTimestamp(source.GetOriginalVersion()) + string(binary.AppendUvarint(nil, source.GetOriginalFileID()))
+	record.Fields = record.Fields.With(tagOriginalVersion, encodeTimestamp(record.Version)+origin)
 	if previous != nil && !isSpecialFile(previous.Mode) && !isSpecialFile(source.Mode) {
 		record.FileID = previous.FileID
 	}

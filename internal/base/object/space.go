@@ -57,6 +57,19 @@ func (m *Mutation) isDirectoryMark() bool {
 		len(extended) == 1 && len(extended[0].Name) <= maxMarkLength && extended[0].Value == ""
 }
 
+// GetSpaceUseUnder is GetSpaceUse for a cluster with policies, at position now. A version that one of them retains
+// keeps its inline bytes beside those of its successor, so only a deletion of it adds nothing.
+func (t *Transaction) GetSpaceUseUnder(policies *PolicySet, now Timestamp) SpaceUse {
+	use := t.GetSpaceUse()
+	for index := 0; use == AddsNothing && index < len(t.Mutations); index++ {
+		m := &t.Mutations[index]
+		if m.Kind != Delete && m.Kind != Relayout && !isInternalKey(m.Key) && policies.RetainsVersion(m.Key, 0, now+1, now) {
+			return MovesData
+		}
+	}
+	return use
+}
+
 // GetSpaceUse returns the most that the transaction can use in any state.
 func (t *Transaction) GetSpaceUse() SpaceUse {
 	isPresent := make(map[string]bool)

@@ -105,7 +105,7 @@ func GetRecord(info *object.Info) Record {
 	if kept := findValidators(info); kept != nil {
 		return Record{ETag: kept.etag}
 	}
-	return Record{ETag: fmt.Sprintf("%016x%016x-1", uint64(info.Version), info.FileID)}
+	return Record{ETag: fmt.Sprintf("%016x%016x-1", uint64(info.GetOriginalVersion()), info.GetOriginalFileID())}
 }
 
 // SelectListedAttributes returns those of attributes that GetRecord and GetLastModifiedSecond read. The result keeps no other one in memory.

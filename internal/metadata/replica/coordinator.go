@@ -127,7 +127,7 @@ func (c *coordinator) checkTransaction(transaction *object.Transaction) (voters 
 	voters = executor.GetDecidingSlots(transaction, count)
 	e, err := c.reads.getSubmissionExecutor(voters)
 	if err == nil {
-		err = c.checkSpace(transaction, voters)
+		err = c.checkSpace(transaction, voters, e)
 	}
 	switch {
 	case err != nil:
@@ -330,12 +330,12 @@ func (c *coordinator) reviewSubmissions() {
 }
 
 // checkSpace returns an error if the disks of voters are too full for transaction.
-func (c *coordinator) checkSpace(transaction *object.Transaction, voters cluster.SlotSet) error {
+func (c *coordinator) checkSpace(transaction *object.Transaction, voters cluster.SlotSet, e *executor.Executor) error {
 	slots := c.fullSlots.Load()
 	if slots == nil || !slots.full.Overlaps(voters) {
 		return nil
 	}
-	use := transaction.GetSpaceUse()
+	use := transaction.GetSpaceUseUnder(e.GetPolicies(), c.reads.GetLogTime())
 	if use == object.AddsNothing || use == object.MovesData && !slots.exhausted.Overlaps(voters) {
 		return nil
 	}

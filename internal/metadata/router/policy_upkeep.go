@@ -30,7 +30,7 @@ func (r *Router) runPolicyUpkeep(ctx context.Context) {
 				continue
 			}
 			policies := e.GetPolicies()
-			err := errors.Join(r.deleteExpiredPins(ctx, policies), r.recordClock(ctx, policies))
+			err := errors.Join(r.deleteExpiredPins(ctx, policies), r.recordClock(ctx, policies), r.advanceIdleLog(ctx, e))
 			for _, schedule := range policies.GetPolicies(object.PolicySchedule) {
 				err = errors.Join(err, r.followSchedule(ctx, schedule, policies))
 			}
@@ -39,6 +39,16 @@ func (r *Router) runPolicyUpkeep(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// advanceIdleLog bounds the age of the log's last batch while there is a window. A restart of the
+// whole cluster sets log time back to that batch, and the window loses the times after it.
+func (r *Router) advanceIdleLog(ctx context.Context, e *executor.Executor) (err error) {
+	const maxIdleTime = 2 * time.Second
+	if len(e.GetPolicies().GetPolicies(object.PolicyWindow)) > 0 && e.GetApplied().Add(maxIdleTime) < r.GetLogTime() {
+		_, err = r.AdvanceSnapshot(ctx)
+	}
+	return err
 }
 
 func (r *Router) deleteExpiredPins(ctx context.Context, policies *object.PolicySet) error {
