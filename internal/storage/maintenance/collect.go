@@ -14,14 +14,15 @@ import (
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/storage/blockstore"
 	"tierstore.example/tierstore/internal/storage/stripe"
 )
 
 const (
 	// A collection starts when the estimated garbage has grown by garbagePercent of
-	// the live bytes, or at all while a disk is full. Holes and shared extents make the
-	// estimate too low, so one also starts after forcedScanFactor intervals.
+	// the live bytes, and in every interval while a disk is full. New holes and shared
+	// extents can offset new garbage, so one also starts after forcedScanFactor intervals.
 	garbagePercent   = 10
 	forcedScanFactor = 30
 	// The next marking starts after idleFactor times as long as the last one took, with its pauses.
@@ -40,7 +41,9 @@ type CollectReport struct {
 	// EncodedBytes counts the bytes that moved from replicated blocks to stripes.
 	EncodedBytes int64 `json:"encoded_bytes"`
 	// wastedBytes counts the unreferenced bytes in blocks not worth compacting.
-	wastedBytes  int64
+	wastedBytes int64
+	// usedBytes counts the referenced bytes in all blocks.
+	usedBytes    int64
 	scanDuration time.Duration
 }
 
@@ -56,6 +59,7 @@ func (r *CollectReport) merge(reply *stepReply) {
 func (s *Service) runCollector(ctx context.Context) {
 	interval := s.config.Tuning.CollectInterval
 	var last CollectReport
+	var estimate garbageEstimate
 	lastStart := time.Now()
 	for delay, skippedCount := interval, 0; clock.Sleep(ctx, delay) == nil; {
 		m := s.config.Cluster.GetMap()
@@ -63,16 +67,13 @@ func (s *Service) runCollector(ctx context.Context) {
 		if selectAvailable(m, m.Voters, 0) != s.config.Self {
 			continue
 		}
-		liveBytes, _, err := s.measureStoredBytes(ctx, m)
+		objectBytes, _, err := s.measureStoredBytes(ctx, m)
 		if err != nil {
 			continue
 		}
 		size := s.config.Blocks.EstimateSize(ctx, m)
-		toleratedBytes := last.wastedBytes
-		if !size.HasFullDisk {
-			toleratedBytes += liveBytes * garbagePercent / 100
-		}
-		hasGarbage := size.ByteCount-liveBytes > toleratedBytes && size.FirstDeadline < s.config.Metadata.GetLogTime()
+		exceedsTolerance := estimate.exceedsTolerance(objectBytes, size.ByteCount, last.wastedBytes)
+		hasGarbage := (exceedsTolerance || size.HasFullDisk) && size.FirstDeadline < s.config.Metadata.GetLogTime()
 		skippedCount++
 		if !hasGarbage && skippedCount < forcedScanFactor && !size.NeedsCollection && !s.isEncodingDue(&last, time.Since(lastStart)) {
 			continue
@@ -81,6 +82,10 @@ func (s *Service) runCollector(ctx context.Context) {
 		last, err = s.Collect(ctx)
 		if err != nil && ctx.Err() == nil {
 			s.config.Logger.Warn("garbage collection failed and will be retried", "error", err)
+		}
+		estimate = garbageEstimate{}
+		if err == nil && m.GetClusterVersion() >= protocol.V6 {
+			estimate.recordCollection(objectBytes, last.usedBytes)
 		}
 		skippedCount, delay = 0, max(interval, (1+idleFactor)*last.scanDuration-time.Since(lastStart))
 	}
@@ -112,6 +117,7 @@ func (c *coordinator) collect(ctx context.Context, report *CollectReport) error 
 		planned.merge(reply)
 		coldCount += reply.ColdBlocks
 		report.wastedBytes += reply.WastedBytes
+		report.usedBytes += reply.UsedBytes
 	})
 	var compactErr, encodeErr, sweepErr error
 	var compaction sync.WaitGroup
@@ -177,6 +183,7 @@ func (s *Service) planCollection(r *round, request *stepRequest) (reply stepRepl
 	sparse = append(selectOldestBlocks(stripes.unrepairable, request.getOwnerCompactionBytes()), r.expandStripes(sparse)...)
 	cold = selectOldestBlocks(cold, request.getOwnerShare(request.Encoding.PartitionBytes))
 	reply.Collection.CompactedBlocks, reply.ColdBlocks, reply.WastedBytes = int64(len(sparse)), int64(len(cold)), wastedBytes
+	reply.UsedBytes = liveBytes
 	s.deliverToMarkers(r, request, stepPlan, sparse)
 	s.deliverToMarkers(r, request, stepEncode, cold)
 	return reply

@@ -101,6 +101,8 @@ type stepReply struct {
 	Collection   CollectReport    `json:",omitzero"`
 	// WastedBytes counts the unreferenced bytes in blocks not worth compacting.
 	WastedBytes int64 `json:",omitempty"`
+	// UsedBytes counts the referenced bytes in blocks. A node before protocol.V6 omits it.
+	UsedBytes int64 `json:",omitempty"`
 	// ColdBlocks counts the blocks that stepPlan has chosen for stepEncode.
 	ColdBlocks int64 `json:",omitempty"`
 	// NeedsRecheck says that stepCheck found a referenced block without a copy.

@@ -33,13 +33,18 @@ func (c *coordinator) markRestoredFiles(ctx context.Context) error {
 		return err
 	}
 	references := c.service.newShuffle(&stepRequest{roundPlan: c.plan, Step: stepMark})
-	_, err = c.service.config.Metadata.Scan(ctx, object.RemovedPrefix, func(page []object.KeyedRecord) error {
+	markPage := func(page []object.KeyedRecord) error {
 		return visitStoredExtents(page, func(_ *object.KeyedRecord, _ int64, extent *object.Extent) {
 			if c.plan.Shard.Contains(extent.Block) {
 				references.add(ctx, blockEntry{id: extent.Block, byteCount: extent.Length})
 			}
 		})
-	})
+	}
+	_, err = c.service.config.Metadata.Scan(ctx, object.RemovedPrefix, markPage)
+	if err == nil {
+		// A snapshot may keep such a file that was deleted before that scan.
+		_, err = c.service.config.Metadata.Scan(ctx, object.GetRetainedPrefix(object.RemovedPrefix), markPage)
+	}
 	failedOwners := references.flush(ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
