@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -20,6 +21,13 @@ import (
 // Each page holds the directory's lock until the writes under it are stable, so those of a contended one start larger.
 const firstPageLimit, contendedPageLimit, maxPageLimit = 256, 1024, 4096
 
+const (
+	// While the pages of all descriptors exceed maxPageMemory, a new one has at most minPageLimit entries.
+	maxPageMemory, minPageLimit = 32 << 20, 64
+	// pageEntryOverhead is the memory of an entry beside its key.
+	pageEntryOverhead = 128
+)
+
 // openDirectory reads a directory in key order and holds one page of it.
 type openDirectory struct {
 	mutex   fstree.WaitMutex
@@ -29,6 +37,8 @@ type openDirectory struct {
 	// continues after any of them.
 	page       []fuse.DirEntry
 	replyCount int
+	// pageSize is the descriptor's share of directoryServer.pageMemory.
+	pageSize atomic.Int64
 	// end is the position after page.
 	end     listingPosition
 	hasMore bool
@@ -69,6 +79,7 @@ func (fs *directoryServer) releaseDirectory(r *request) error {
 	id := fusedevice.GetInput[fuse.ReleaseIn](r).Fh
 	if d := fs.directories[id]; d != nil {
 		fs.offsetMemory.Add(-d.offsets.size)
+		fs.setPageSize(d, 0)
 		delete(fs.directories, id)
 	}
 	return nil
@@ -135,6 +146,10 @@ func (d *openDirectory) seek(offset uint64) error {
 	return nil
 }
 
+func (fs *directoryServer) setPageSize(d *openDirectory, size int64) {
+	fs.pageMemory.Add(size - d.pageSize.Swap(size))
+}
+
 // loadPage lists the entries after d.end.
 func (fs *directoryServer) loadPage(r *request, d *openDirectory) error {
 	n, at, err := fs.nodes.GetNode(r.Pid, r.NodeId)
@@ -144,10 +159,20 @@ func (fs *directoryServer) loadPage(r *request, d *openDirectory) error {
 	if n.IsVolumeDirectory() && n.Directory.Lock.IsContended() {
 		d.limit = max(d.limit, contendedPageLimit)
 	}
+	d.page = nil
+	fs.setPageSize(d, 0)
+	if fs.pageMemory.Load() > maxPageMemory {
+		d.limit = minPageLimit
+	}
 	children, err := n.Tree.List(r, at, d.end.after, d.limit)
 	if err != nil {
 		return err
 	}
+	pageSize := 0
+	for index := range children.Entries {
+		pageSize += len(children.Entries[index].Key) + pageEntryOverhead
+	}
+	fs.setPageSize(d, int64(pageSize))
 	key := children.Key
 	start := d.end.clone()
 	var relativeKeys []string

@@ -63,8 +63,8 @@ type fileServer struct {
 type directoryServer struct {
 	*sharedState
 	names *nameServer
-	// offsetMemory is the size of all directoryOffsets.
-	offsetMemory atomic.Int64
+	// offsetMemory is the size of all directoryOffsets, and pageMemory that of the descriptors' current pages.
+	offsetMemory, pageMemory atomic.Int64
 	// directoryMutex guards directories, which is indexed by handle ID.
 	directoryMutex sync.Mutex
 	directories    map[uint64]*openDirectory
