@@ -5,6 +5,8 @@ package diskio
 import (
 	"errors"
 	"io"
+	"io/fs"
+	"slices"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,6 +59,12 @@ func ReadFromDevice(file vfs.File) ([]byte, error) {
 	BypassPageCache(file)
 	_, err = io.ReadAtLeast(file, data, size)
 	return data[:size], err
+}
+
+// IsTransient reports whether readErr describes the process and not the file.
+func IsTransient(readErr error) bool {
+	causes := []error{unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.EINTR, unix.EAGAIN, fs.ErrClosed}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(readErr, cause) })
 }
 
 // IsDamage reports whether the error of a read means that stored bytes are lost: a bad

@@ -155,6 +155,7 @@ func (s *logSpiller) chooseSpillIndexes() (indexes [streamCount]uint64) {
 // spillOldEntries runs at each heartbeat.
 func (s *logSpiller) spillOldEntries(self wal.Disk) {
 	s.cache.dropUnusedPages(s.now)
+	s.cache.deferred = nil
 	var unwritten []wal.GroupUpdate
 	for index, through := range s.chooseSpillIndexes() {
 		feed, group := s.log.feeds[index], s.groups[index]

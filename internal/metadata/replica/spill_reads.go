@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tierstore.example/tierstore/internal/base/diskio"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/metadata/stream"
 	"tierstore.example/tierstore/internal/metadata/wal"
@@ -41,6 +42,8 @@ type pageCache struct {
 	pages []*entryPage
 	// reading holds the entries whose pages are being read.
 	reading []entryKey
+	// deferred holds the entries whose reads have failed for a shortage in the process. The next heartbeat permits another.
+	deferred []entryKey
 }
 
 func (c *pageCache) findEntry(now time.Duration, key entryKey) *raftpb.Entry {
@@ -79,7 +82,7 @@ func (s *logSpiller) loadEntry(index int, entry *raftpb.Entry) *raftpb.Entry {
 	}
 	key := newEntryKey(index, entry, stream.GetLocation(entry))
 	loaded, c := s.cache.findEntry(s.now, key), &s.cache
-	if loaded != nil || len(c.reading) >= maxPageReadCount || slices.Contains(c.reading, key) {
+	if loaded != nil || len(c.reading)+len(c.deferred) >= maxPageReadCount || slices.Contains(c.reading, key) || slices.Contains(c.deferred, key) {
 		return loaded
 	}
 	c.reading = append(c.reading, key)
@@ -113,7 +116,7 @@ func readIntactEntries(source *wal.Index, key entryKey) ([]wal.GroupUpdate, erro
 	return updates, err
 }
 
-// handleReadFailure restarts the replica unless a truncation explains err.
+// handleReadFailure restarts the replica unless a truncation or a shortage in the process explains err.
 func (s *logSpiller) handleReadFailure(key entryKey, err error) {
 	feed, baseIndex := s.log.feeds[key.stream], s.groups[key.stream].GetBase().Index
 	switch {
@@ -124,6 +127,8 @@ func (s *logSpiller) handleReadFailure(key entryKey, err error) {
 			feed.Truncate(last.Timestamp)
 			s.log.hasSkipped = true
 		}
+	case diskio.IsTransient(err):
+		s.cache.deferred = append(s.cache.deferred, key)
 	default:
 		s.restartReplica("read an old log entry", err)
 	}

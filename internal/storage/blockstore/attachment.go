@@ -185,7 +185,7 @@ func (s *DeviceSet) runAttachment(ctx context.Context, d *Device, work func(cont
 		workers.Go(func() { s.evacuateDevice(ctx, d) })
 	}
 	for clock.Sleep(ctx, s.config.Tuning.ReconcileInterval) == nil {
-		if err := d.checkIdentity(); err != nil && !isTransient(err) {
+		if err := d.checkIdentity(); err != nil && !diskio.IsTransient(err) {
 			s.detachDevice(d, err, false)
 		} else if err := d.checkHealth(); err != nil {
 			s.detachDevice(d, err, true)
@@ -250,7 +250,7 @@ func (d *Device) checkHealth() error {
 	}
 	err := d.probeWrite()
 	d.isUnwritable.Store(err != nil)
-	if err == nil || isTransient(err) || isLackOfSpace(err) {
+	if err == nil || diskio.IsTransient(err) || isLackOfSpace(err) {
 		return nil
 	}
 	// A disk that has become read-only keeps serving its blocks.

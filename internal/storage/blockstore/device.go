@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -321,7 +319,7 @@ func (d *Device) readEntry(mode readMode, block localBlock, r Range, use func(fr
 	}
 	finish()
 	switch {
-	case isTransient(err) || err != nil && d.checkIdentity() != nil:
+	case diskio.IsTransient(err) || err != nil && d.checkIdentity() != nil:
 		return fmt.Errorf("read %v: %w: %w", r, err, object.ErrUnavailable)
 	case err != nil:
 		return fmt.Errorf("read %v: %w: %w", r, err, object.ErrCorrupt)
@@ -331,12 +329,6 @@ func (d *Device) readEntry(mode readMode, block localBlock, r Range, use func(fr
 	}
 	use(frames)
 	return nil
-}
-
-// isTransient reports whether readErr describes the process and not the file.
-func isTransient(readErr error) bool {
-	causes := []error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EINTR, syscall.EAGAIN, fs.ErrClosed}
-	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(readErr, cause) })
 }
 
 // tryReadFrames is readFrames from the page cache alone, and reports whether it

@@ -96,7 +96,7 @@ func (d *Device) measureContent(indexed localBlock, firstFrame, frameCount int) 
 	defer buffer.release()
 	content := buffer.data[:size]
 	clear(content)
-	if err := d.readFileUncached(indexed, content, int64(firstFrame*frameSize-skip), size); isTransient(err) || errors.Is(err, fs.ErrNotExist) && d.checkIdentity() != nil {
+	if err := d.readFileUncached(indexed, content, int64(firstFrame*frameSize-skip), size); diskio.IsTransient(err) || errors.Is(err, fs.ErrNotExist) && d.checkIdentity() != nil {
 		return lengthRange{}, err
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return lengthRange{}, nil
