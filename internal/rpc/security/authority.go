@@ -1,6 +1,7 @@
 package security
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -108,6 +109,11 @@ func (a *Authority) Issue(credential Credential, validity time.Duration, hosts .
 		return nil, err
 	}
 	return slices.Concat(bundle, a.Trusted), nil
+}
+
+// IsCurrent reports whether a has issued the bundle of credential, with the authorities that it trusts now.
+func (a *Authority) IsCurrent(credential *Credential, bundle []byte) bool {
+	return credential.authorityKeyID == string(a.certificate.SubjectKeyId) && bytes.Contains(bundle, a.Trusted)
 }
 
 // IssueIdentity is Issue followed by ParseIdentity, for an identity that is never stored.

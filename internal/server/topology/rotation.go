@@ -34,6 +34,11 @@ func (d *Deployment) Rotate(authorityStep string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	if authorityStep == AuthoritySwitch || authorityStep == AuthorityRetire {
+		if err := d.checkStepFinished(credentials); err != nil {
+			return nil, err
+		}
+	}
 	if err := d.advanceAuthority(authorityStep); err != nil {
 		return nil, err
 	}
@@ -56,15 +61,36 @@ func (d *Deployment) Rotate(authorityStep string) ([]string, error) {
 	return paths, nil
 }
 
+// checkStepFinished returns an error if the last step, which is recorded first, has not rewritten one of the files of credentials.
+func (d *Deployment) checkStepFinished(credentials []IssuedCredential) error {
+	nodes := d.GetNodes()
+	for _, issued := range credentials {
+		isMember := slices.ContainsFunc(nodes, func(node cluster.Node) bool { return node.Name == issued.Name })
+		if issued.Current == nil || issued.Current.Node != 0 && !isMember {
+			continue
+		}
+		path := d.getCredentialPath(issued.Name)
+		bundle, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		if !d.authority.IsCurrent(issued.Current, bundle) {
+			return fmt.Errorf("%s is from before the last authority step; run `tierstore credential rotate` without --authority, and distribute the files: %w",
+				path, object.ErrConflict)
+		}
+	}
+	return nil
+}
+
 func (d *Deployment) advanceAuthority(step string) error {
 	nextPath := d.getPath(nextAuthorityFileName)
 	trusted := d.authority.Trusted
-	isAdded := !isMissing(nextPath)
-	isSwitched := !isAdded && !slices.Equal(trusted, d.authority.GetCertificatePEM())
+	trustsTwo := !slices.Equal(trusted, d.authority.GetCertificatePEM())
+	isAdded, isSwitched := trustsTwo && !isMissing(nextPath), trustsTwo && isMissing(nextPath)
 	switch {
 	case step == "":
 		return nil
-	case step == AuthorityAdd && !isAdded && !isSwitched:
+	case step == AuthorityAdd && !trustsTwo:
 		next, err := security.NewAuthority(d.Members.ClusterID + " " + time.Now().UTC().Format(time.DateOnly))
 		if err != nil {
 			return err
