@@ -67,7 +67,7 @@ func newDrainCommand() *cobra.Command {
 		RunE: withDeployment(func(command *cobra.Command, deployment *topology.Deployment, targets []string) error {
 			status, nodes, err := selectNodes(command, deployment, targets)
 			if err == nil && !cancels {
-				err = status.CheckCanSpare(nodes)
+				err = status.CheckCanDrain(nodes)
 			}
 			for index := 0; err == nil && index < len(nodes); index++ {
 				_, err = callAsAdministrator(command.Context(), deployment, admin.SetDraining, admin.DrainRequest{Node: nodes[index].ID, IsDraining: !cancels})

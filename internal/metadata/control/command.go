@@ -87,7 +87,8 @@ func (m *Command) Check(state *State) (isDone bool, err error) {
 	case m.Kind == DescribeNode:
 		return node.Rack == m.Node.Rack && node.Weight == m.Node.Weight && node.StorageEpoch == m.Node.StorageEpoch, nil
 	case m.Kind == SetDraining:
-		if m.Node.Draining && !node.Draining && isEligible(node) && len(state.getCandidates(node.Site)) <= VotersPerSite {
+		isSiteUp := slices.ContainsFunc(state.Nodes, func(other cluster.Node) bool { return other.Site == node.Site && other.State == cluster.NodeUp })
+		if m.Node.Draining && !node.Draining && isSiteUp && isEligible(node) && len(state.getCandidates(node.Site)) <= VotersPerSite {
 			return false, fmt.Errorf("draining %q would leave site %d with fewer than %d metadata nodes; add one first: %w",
 				node.Name, node.Site, VotersPerSite, object.ErrInvalid)
 		}

@@ -50,6 +50,14 @@ func (s *ClusterStatus) CheckCanSpare(nodes []*NodeReport) error {
 	return nil
 }
 
+// CheckCanDrain is CheckCanSpare, except for the nodes of a site in which no node
+// is up. Their drain takes no vote away, and starts the copies in the other sites.
+func (s *ClusterStatus) CheckCanDrain(nodes []*NodeReport) error {
+	return s.CheckCanSpare(slices.DeleteFunc(slices.Clone(nodes), func(node *NodeReport) bool {
+		return !slices.ContainsFunc(s.Nodes, func(other NodeReport) bool { return other.Site == node.Site && other.State == cluster.NodeUp })
+	}))
+}
+
 // CheckDrained returns an error that names what still depends on the node. The
 // blocks of a node that does not answer are rebuilt from their other replicas.
 func (r *NodeReport) CheckDrained() error {
