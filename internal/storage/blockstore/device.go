@@ -117,7 +117,7 @@ func (d *Device) writeBlock(info BlockInfo, frames []byte, origin Origin) (previ
 		return previous, fmt.Errorf("store block %v: the disk has %v: %w", info.ID, space, object.ErrNoSpace)
 	}
 	block := localBlock{ID: info.ID, Length: info.Length, flags: flagLengthKnown}
-	if !d.usesSubdirectories() {
+	if !d.usesSubdirectories() || d.subdirectories.isDamaged[getSubdirectory(block.ID)].Load() {
 		block.flags |= flagFlat
 	}
 	temporaryPath := fmt.Sprintf("%s.%x%s", d.getPath(block), rand.Uint64(), temporarySuffix)

@@ -21,11 +21,24 @@ import (
 // loadWorkerCount subdirectories are listed at once. ext4 reads each one a block at a time.
 const loadWorkerCount = 32
 
+var errDamagedSubdirectory = errors.New("the subdirectory cannot be listed; repair the file system")
+
 // subdirectoryState says which subdirectories are known to be durable.
 type subdirectoryState struct {
 	// isEnabled holds from cluster version 5, whose nodes can all read subdirectories.
 	isEnabled atomic.Bool
 	isSynced  [subdirectoryCount]atomic.Bool
+	// isDamaged holds for a subdirectory that loadFiles could not list. Its copies count as lost, and its blocks get flat files.
+	isDamaged [subdirectoryCount]atomic.Bool
+}
+
+func (s *subdirectoryState) hasDamage() bool {
+	for index := range s.isDamaged {
+		if s.isDamaged[index].Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // getParent returns the directory of the file of block.
@@ -50,6 +63,9 @@ func (d *Device) createParent(block localBlock, isMissing bool) error {
 	isSynced := &d.subdirectories.isSynced[getSubdirectory(block.ID)]
 	if !isMissing && (block.hasFlag(flagFlat) || isSynced.Load()) {
 		return nil
+	}
+	if !block.hasFlag(flagFlat) && d.subdirectories.isDamaged[getSubdirectory(block.ID)].Load() {
+		return fmt.Errorf("%s: %w", d.getParent(block), errDamagedSubdirectory)
 	}
 	isSynced.Store(false)
 	if _, err := d.fs.Stat(d.fs.PathDir(d.directory)); err != nil {
@@ -97,16 +113,19 @@ func (d *Device) loadFiles() ([][]localBlock, error) {
 		blocks, path := flatBlocks[subdirectory], d.getSubdirectoryPath(subdirectory)
 		flatBlocks[subdirectory] = nil
 		d.subdirectories.isSynced[subdirectory].Store(false)
+		d.subdirectories.isDamaged[subdirectory].Store(false)
 		if slices.Contains(otherNames, formatSubdirectory(subdirectory)) {
 			_, err := d.listBlockFiles(path, func(block localBlock) {
 				if getSubdirectory(block.ID) == subdirectory {
 					blocks = append(blocks, block)
 				}
 			})
-			if err := cmp.Or(err, diskio.SyncDirectory(d.fs, path)); err != nil {
+			if diskio.IsDamage(err) {
+				d.subdirectories.isDamaged[subdirectory].Store(true)
+			} else if err := cmp.Or(err, diskio.SyncDirectory(d.fs, path)); err != nil {
 				return err
 			}
-			d.subdirectories.isSynced[subdirectory].Store(true)
+			d.subdirectories.isSynced[subdirectory].Store(err == nil)
 			d.subdirectories.isEnabled.Store(true)
 		}
 		groups[subdirectory] = d.groupBlocks(blocks)

@@ -17,7 +17,7 @@ const completeSuffix = ".complete"
 func (d *Device) loadLossState(wasVerified bool) {
 	path := d.directory + completeSuffix
 	_, err := d.fs.Stat(path)
-	d.mayHaveLostBlocks.Store(err != nil || d.index.getTotals().blockCount == 0 || !wasVerified)
+	d.mayHaveLostBlocks.Store(err != nil || d.index.getTotals().blockCount == 0 || !wasVerified || d.subdirectories.hasDamage())
 	if d.mayHaveLostBlocks.Load() && !errors.Is(err, fs.ErrNotExist) {
 		// A disk that cannot unlink cannot gain blocks or its other marker either.
 		_ = errors.Join(d.fs.Remove(path), diskio.SyncDirectory(d.fs, d.fs.PathDir(d.directory)))
