@@ -26,7 +26,7 @@ type bootstrap struct {
 }
 
 // CheckBootstrap returns nil if this process lacks only the permission to create the cluster. Otherwise the error matches
-// ErrBootstrapped, object.ErrUnavailable while a node is awaited, or object.ErrInvalid if another node has that role.
+// ErrBootstrapped, object.ErrUnavailable while a node is awaited, or object.ErrInvalid if another node has that role or an initial voter has been removed.
 func (r *Replica) CheckBootstrap() error {
 	defer r.unlock()
 	if !r.lock() {
@@ -55,8 +55,12 @@ func (c *consensus) checkBootstrap() error {
 	if first := c.state.Voters[0]; first != c.config.Self {
 		return fmt.Errorf("only %s can bootstrap the cluster: %w", c.describeNode(first), object.ErrInvalid)
 	}
-	for _, id := range slices.Concat(c.state.Voters, c.config.Witnesses) {
-		if p := c.detector.getPeer(id); p.report == nil || slices.Contains(c.state.Voters, id) && !c.detector.isLive(p) {
+	for _, id := range slices.Concat(c.config.Witnesses, c.state.Voters) {
+		p := c.detector.getPeer(id)
+		if p.report == nil && len(c.config.Witnesses) > 0 && !slices.Contains(c.config.Witnesses, id) {
+			return fmt.Errorf("%s is an initial voter and has been removed, so a new cluster needs a new deployment directory: %w", c.describeNode(id), object.ErrInvalid)
+		}
+		if p.report == nil || slices.Contains(c.state.Voters, id) && !c.detector.isLive(p) {
 			return fmt.Errorf("%s, whose disk may belong to an existing cluster, has not answered: %w", c.describeNode(id), object.ErrUnavailable)
 		}
 	}
