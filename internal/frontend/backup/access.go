@@ -32,7 +32,7 @@ func (r *restorer) loadAccessRules(ctx context.Context, ancestors []ancestor) er
 		return nil
 	}
 	if access, isOriginal := getOriginalAccess(&replaced); isOriginal && err == nil {
-		r.existing[r.destination] = &existingDirectory{access: access}
+		r.existing[r.destination] = &existingDirectory{access: access, extendedSize: replaced.GetExtendedSize()}
 		if r.isMove() {
 			// The restored directory replaces this one.
 			r.access.AddRestriction(access)

@@ -20,6 +20,8 @@ const originalAccessFormat = "%o %d %d"
 // existingDirectory is a directory of the selection that existed before the restore.
 type existingDirectory struct {
 	access clientcore.Attributes
+	// extendedSize is the size of its extended attributes.
+	extendedSize int
 	// inherited is the nearest directory of the selection above the saved one that has a mode, or nil.
 	inherited *clientcore.Attributes
 	// closed holds the attributes during the restore. It is nil if the access does not change.
@@ -59,7 +61,7 @@ func (r *restorer) planOverwrite(ctx context.Context, saved map[string]clientcor
 			if !directory.Exists() || !isOriginal {
 				continue
 			}
-			existing := &existingDirectory{access: access}
+			existing := &existingDirectory{access: access, extendedSize: directory.GetExtendedSize()}
 			for key := object.GetParent(directory.Key); key != r.getParent() && existing.inherited == nil; key = object.GetParent(key) {
 				if saved[key].Mode != 0 {
 					existing.inherited = new(saved[key])
@@ -78,7 +80,12 @@ func (r *restorer) planOverwrite(ctx context.Context, saved map[string]clientcor
 // closeDirectories commits what planClosing has planned since the last successful call.
 func (r *restorer) closeDirectories(ctx context.Context) error {
 	err := r.commitMutations(ctx, r.unclosedKeys, func(key string, _ int64) clientcore.Mutation {
-		return clientcore.SetAttributes(key, *r.existing[key].closed, object.SetAccess|object.IgnoreAttributeCount)
+		closed := *r.existing[key].closed
+		if r.existing[key].extendedSize+closed.GetExtendedSize() > object.MaxAttributesSize {
+			// A repeated restore then takes the closed access for the original one, which only narrows the result.
+			closed.Extended = nil
+		}
+		return clientcore.SetAttributes(key, closed, object.SetAccess|object.IgnoreAttributeCount)
 	})
 	if err == nil {
 		r.unclosedKeys = nil

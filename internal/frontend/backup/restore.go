@@ -290,7 +290,7 @@ func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) er
 			attributes, mask := r.getRestoredAttributes(entry.key, &entry.info, transaction.WallTime)
 			if closed := r.getClosedAttributes(entry.key); closed != nil {
 				attributes, mask = *closed, object.SetAccess
-			} else if attributes.Mode == 0 && !isPlaceholder[entry.key] && (object.IsDirectory(entry.key) || !r.mayOverwrite) {
+			} else if attributes.Mode == 0 && !isPlaceholder[entry.key] && r.existing[entry.key] == nil && (object.IsDirectory(entry.key) || !r.mayOverwrite) {
 				// Another writer may have created the key with a mode meanwhile.
 				mask &^= object.SetAccess
 			}
