@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,11 +25,6 @@ func getWindowName(prefix string) string {
 	return fmt.Sprintf("%x", xxh3.HashString128(prefix).Bytes())
 }
 
-// getWindowStart returns the position from which the prefix of window has had one without a gap.
-func getWindowStart(window *object.PolicyRecord) Version {
-	return cmp.Or(Version(window.Count), window.Version)
-}
-
 // SetHistoryWindow creates the window of a prefix, or changes its duration. It needs an administrator's credential.
 func (c *Client) SetHistoryWindow(ctx context.Context, window HistoryWindow) error {
 	name := getWindowName(window.Prefix)
@@ -41,7 +35,7 @@ func (c *Client) SetHistoryWindow(ctx context.Context, window HistoryWindow) err
 		}
 		policy, isUnchanged := object.Policy{Kind: object.PolicyWindow, Prefix: window.Prefix, Duration: window.Duration}, IfAbsent(object.PolicyWindow.GetKey(name))
 		if len(records) > 0 {
-			policy.Count, isUnchanged = int64(getWindowStart(&records[0])), IfGeneration(isUnchanged.Key, records[0].Version)
+			policy.Count, isUnchanged = int64(records[0].GetStart()), IfGeneration(isUnchanged.Key, records[0].Version)
 		}
 		_, err = c.PutPolicy(ctx, name, policy, isUnchanged)
 		return err
@@ -109,7 +103,7 @@ func (c *Client) openWindows(ctx context.Context, windows []object.PolicyRecord,
 	}
 	snapshot := &Snapshot{readScope: readScope{client: c}}
 	for index := range windows {
-		if window := &windows[index]; at >= max(getWindowStart(window), now.Add(-window.Duration)) {
+		if window := &windows[index]; at >= window.GetStart() {
 			snapshot.prefixes = append(snapshot.prefixes, window.Prefix)
 		}
 	}

@@ -258,17 +258,13 @@ func (c *Client) MeasureSnapshots(ctx context.Context) (map[Version]SnapshotSpac
 		}
 		records = append(records, found...)
 	}
-	now, err := c.GetLogTime(ctx)
-	if err != nil {
-		return nil, err
-	}
 	policies, spaces := object.NewPolicySet(records), make(map[Version]SnapshotSpace)
 	var retainers []*object.ActivePolicy
 	for entry, err := range c.ListAll(ctx, ListRequest{Prefix: object.RetainedPrefix, Limit: MaxListLimit}) {
 		if err != nil {
 			return nil, fmt.Errorf("list the retained versions: %w", err)
 		}
-		retainers = slices.AppendSeq(retainers[:0], policies.IterateRetainers(object.GetObjectKey(entry.Key), entry.Version, entry.GetRetainedEnd(), now))
+		retainers = slices.AppendSeq(retainers[:0], policies.IterateRetainers(object.GetObjectKey(entry.Key), entry.Version, entry.GetRetainedEnd()))
 		for _, policy := range retainers {
 			space := spaces[policy.Version]
 			space.VersionCount, space.Bytes = space.VersionCount+1, space.Bytes+entry.Size

@@ -33,8 +33,8 @@ const (
 	PolicySnapshot PolicyKind = iota
 	// PolicyPin is a PolicySnapshot without a name, which a scan renews.
 	PolicyPin
-	// PolicyWindow keeps every state of the last Duration readable. If it has replaced
-	// windows of its prefix, Count is the version of the first.
+	// PolicyWindow keeps every state from PolicyRecord.GetStart readable. The nodes replace it with a
+	// later start, in Count, once Duration has passed since that.
 	PolicyWindow
 	// PolicySchedule takes a snapshot each Duration, and keeps the last Count.
 	PolicySchedule
@@ -216,6 +216,14 @@ func (r *PolicyRecord) Code(c *codec.Coder) {
 	codec.String(c, &r.Name)
 	codec.Uint(c, &r.Version)
 	codec.Int(c, &r.CreateTime)
+}
+
+// GetStart returns the earliest position that the policy keeps readable.
+func (r *PolicyRecord) GetStart() Timestamp {
+	if r.Kind == PolicyWindow && r.Count != 0 {
+		return Timestamp(r.Count)
+	}
+	return r.Version
 }
 
 // GetKey returns the key of the record.

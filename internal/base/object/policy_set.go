@@ -24,9 +24,6 @@ func (p *ActivePolicy) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Since)
 }
 
-// GetHorizon returns the earliest position that a window keeps readable at now.
-func (p *ActivePolicy) GetHorizon(now Timestamp) Timestamp { return max(p.Since, now.Add(-p.Duration)) }
-
 // policyList is sorted by Prefix and then by Since.
 type policyList []*ActivePolicy
 
@@ -82,11 +79,11 @@ type PolicySet struct {
 	lists                   [policyKindCount]policyList
 }
 
-// NewPolicySet returns the set of records, for a client that has listed them. Its windows start at their versions.
+// NewPolicySet returns the set of records, for a client that has listed them.
 func NewPolicySet(records []PolicyRecord) *PolicySet {
 	s := new(PolicySet)
 	for _, record := range records {
-		s.addPolicy(&ActivePolicy{record, record.Version})
+		s.addPolicy(&ActivePolicy{record, record.GetStart()})
 	}
 	return s
 }
@@ -166,7 +163,7 @@ func (s *PolicySet) ApplyChange(transaction *Transaction, version Timestamp) *Po
 	list := slices.Clone(next.lists[added.Kind])
 	if index := s.findPolicy(added.Kind, added.Name); index >= 0 {
 		if replaced := list[index]; added.Kind == PolicyWindow && replaced.Prefix == added.Prefix {
-			added.Since = min(replaced.GetHorizon(version), version)
+			added.Since = min(max(replaced.Since, Timestamp(added.Count)), version)
 		}
 		list, next.releaseVersion = slices.Delete(list, index, index+1), version
 	}
@@ -180,9 +177,9 @@ func (s *PolicySet) ApplyChange(transaction *Transaction, version Timestamp) *Po
 // policySearch is policyList.visitAbove or policyList.visitCovering.
 type policySearch func(l policyList, key string, start, end Timestamp, visit func(*ActivePolicy) bool) bool
 
-// visitRetainers calls visit for the policies of search that keep a position in [start, end) readable
-// at now. It returns false once visit has.
-func (s *PolicySet) visitRetainers(search policySearch, key string, start, end, now Timestamp, visit func(*ActivePolicy) bool) bool {
+// visitRetainers calls visit for the policies of search that keep a position in [start, end) readable.
+// It returns false once visit has.
+func (s *PolicySet) visitRetainers(search policySearch, key string, start, end Timestamp, visit func(*ActivePolicy) bool) bool {
 	if s == nil || start >= end {
 		return true
 	}
@@ -192,7 +189,7 @@ func (s *PolicySet) visitRetainers(search policySearch, key string, start, end, 
 		windows = nil
 	}
 	return search(s.lists[PolicySnapshot], key, start, end, visit) && search(s.lists[PolicyPin], key, start, end, visit) &&
-		search(windows, key, 0, end, func(window *ActivePolicy) bool { return window.GetHorizon(now) >= end || visit(window) })
+		search(windows, key, 0, end, visit)
 }
 
 func isInternalKey(key string) bool { return strings.HasPrefix(key, ReservedPrefix) && key != RootKey }
@@ -204,25 +201,25 @@ func (s *PolicySet) RetainsAnything() bool {
 	return s != nil && len(s.lists[PolicySnapshot])+len(s.lists[PolicyPin])+len(s.lists[PolicyWindow]) > 0
 }
 
-// RetainsVersion reports whether a policy needs, at now, the version of key that lasted from start to before end.
-// Once it is false at a now above end, it is false for every later set.
-func (s *PolicySet) RetainsVersion(key string, start, end, now Timestamp) bool {
-	return s.RetainsAnything() && !IsRetainedKey(key) && !s.visitRetainers(policyList.visitCovering, key, start, end, now, stopSearch)
+// RetainsVersion reports whether a policy needs the version of key that lasted from start to before end.
+// Once it is false for a set from after end, it is false for every later one.
+func (s *PolicySet) RetainsVersion(key string, start, end Timestamp) bool {
+	return s.RetainsAnything() && !IsRetainedKey(key) && !s.visitRetainers(policyList.visitCovering, key, start, end, stopSearch)
 }
 
 // IterateRetainers yields the policies for which RetainsVersion holds.
-func (s *PolicySet) IterateRetainers(key string, start, end, now Timestamp) iter.Seq[*ActivePolicy] {
+func (s *PolicySet) IterateRetainers(key string, start, end Timestamp) iter.Seq[*ActivePolicy] {
 	return func(yield func(*ActivePolicy) bool) {
-		s.visitRetainers(policyList.visitCovering, key, start, end, now, yield)
+		s.visitRetainers(policyList.visitCovering, key, start, end, yield)
 	}
 }
 
 // RetainsKey reports whether key can be read at position at.
-func (s *PolicySet) RetainsKey(key string, at, now Timestamp) bool {
-	return s.RetainsVersion(key, at, at+1, now)
+func (s *PolicySet) RetainsKey(key string, at Timestamp) bool {
+	return s.RetainsVersion(key, at, at+1)
 }
 
 // RetainsPrefix reports whether the keys under prefix can be listed at position at.
-func (s *PolicySet) RetainsPrefix(prefix string, at, now Timestamp) bool {
-	return !IsRetainedKey(prefix) && !s.visitRetainers(policyList.visitAbove, prefix, at, at+1, now, stopSearch)
+func (s *PolicySet) RetainsPrefix(prefix string, at Timestamp) bool {
+	return !IsRetainedKey(prefix) && !s.visitRetainers(policyList.visitAbove, prefix, at, at+1, stopSearch)
 }

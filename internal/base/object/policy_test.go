@@ -95,8 +95,8 @@ func TestPolicySetMatchesNaiveRule(t *testing.T) {
 					expectedCount++
 				}
 			}
-			require.Len(t, slices.Collect(set.IterateRetainers(key, start, end, 0)), expectedCount, "key %q in [%d, %d) of %+v", key, start, end, records)
-			require.Equal(t, expectedCount > 0, set.RetainsVersion(key, start, end, 0))
+			require.Len(t, slices.Collect(set.IterateRetainers(key, start, end)), expectedCount, "key %q in [%d, %d) of %+v", key, start, end, records)
+			require.Equal(t, expectedCount > 0, set.RetainsVersion(key, start, end))
 		}
 	}
 }

@@ -149,7 +149,7 @@ func restoreRecord(record, previous, source *Record) {
 // isRetainedByPolicy reports whether record, which has key, is a retained version that a policy needs.
 // No deletion removes one, whatever its submitter knew of the policies.
 func (e *evaluation) isRetainedByPolicy(key string, record *Record) bool {
-	return IsRetainedKey(key) && e.getPolicies().RetainsVersion(GetObjectKey(key), record.Version, record.GetRetainedEnd(), e.version)
+	return IsRetainedKey(key) && e.getPolicies().RetainsVersion(GetObjectKey(key), record.Version, record.GetRetainedEnd())
 }
 
 // validateRetention returns an error if m writes a retained version, or is a malformed restore.

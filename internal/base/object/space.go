@@ -63,7 +63,7 @@ func (t *Transaction) GetSpaceUseUnder(policies *PolicySet, now Timestamp) Space
 	use := t.GetSpaceUse()
 	for index := 0; use == AddsNothing && index < len(t.Mutations); index++ {
 		m := &t.Mutations[index]
-		if m.Kind != Delete && m.Kind != Relayout && !isInternalKey(m.Key) && policies.RetainsVersion(m.Key, 0, now+1, now) {
+		if m.Kind != Delete && m.Kind != Relayout && !isInternalKey(m.Key) && policies.RetainsVersion(m.Key, 0, now+1) {
 			return MovesData
 		}
 	}

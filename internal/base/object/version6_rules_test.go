@@ -68,6 +68,6 @@ func TestWindowLetsNoChangeUseUpAFullDisk(t *testing.T) {
 		require.Equal(t, testCase.expected, transaction.GetSpaceUseUnder(policies, now), "%+v", testCase)
 		require.Equal(t, object.AddsNothing, transaction.GetSpaceUseUnder(nil, now), "%+v", testCase)
 	}
-	require.False(t, policies.RetainsVersion(lockKey, 2, now, now))
-	require.True(t, policies.RetainsVersion(object.RootKey, 2, now, now))
+	require.False(t, policies.RetainsVersion(lockKey, 2, now))
+	require.True(t, policies.RetainsVersion(object.RootKey, 2, now))
 }

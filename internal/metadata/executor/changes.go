@@ -76,7 +76,7 @@ func (t *task) deriveFromChange(c *change, filter *object.RemovalFilter) error {
 	if removal := filter.GetRemoval(c.before.record, object.KeyedRecord{Key: c.entry.key, Record: c.after}, t.Version); removal != nil {
 		e.removals.addRemoval(removal, e.execution.historyLimit/removalLimitDivisor)
 	}
-	if c.isNewVersion && c.before.record != nil && t.GetPolicies().RetainsVersion(c.entry.key, c.before.record.Version, t.Version, t.Version) {
+	if c.isNewVersion && c.before.record != nil && t.GetPolicies().RetainsVersion(c.entry.key, c.before.record.Version, t.Version) {
 		return t.retainVersion(c.entry.key, c.before)
 	}
 	return nil

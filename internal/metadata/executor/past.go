@@ -17,14 +17,14 @@ const minPastStepCount = 4096
 // readPast calls read, unless retains refuses the policies, and tries again if the history was shorter than the read.
 // It returns the position that must be stable before a client sees the error (I3).
 func (e *Executor) readPast(
-	at object.Timestamp, retains func(policies *object.PolicySet, now object.Timestamp) bool, read func() error,
+	at object.Timestamp, retains func(policies *object.PolicySet) bool, read func() error,
 ) (object.Timestamp, error) {
 	var err error
 	for count := 0; ; count++ {
 		// No version is deleted before its last policy, so a check after the read covers all of it.
 		policies := e.policies.getAt(Latest)
 		switch {
-		case !retains(policies, e.GetEnqueued()):
+		case !retains(policies):
 			return policies.GetVersion(), fmt.Errorf(
 				"snapshot at log time %v is older than the history, and no named snapshot or history window keeps it: %w", at.GetLogTime(), object.ErrExpired)
 		case count > 0 && !errors.Is(err, object.ErrExpired):
@@ -38,7 +38,7 @@ func (e *Executor) readPast(
 
 // readPastRecord is readRecord for a position below the floor.
 func (e *Executor) readPastRecord(key string, at object.Timestamp) (record *object.Record, seen object.Timestamp, err error) {
-	retains := func(policies *object.PolicySet, now object.Timestamp) bool { return policies.RetainsKey(key, at, now) }
+	retains := func(policies *object.PolicySet) bool { return policies.RetainsKey(key, at) }
 	seen, err = e.readPast(at, retains, func() (err error) {
 		record, _, err = e.readRecord(key, Latest)
 		if err == nil && (record == nil || record.Version > at) {
@@ -129,8 +129,8 @@ func (s *pastSearch) visitCurrent(key string, record *object.Record) string {
 
 // readPastListPage is readListPage for a position below the floor.
 func (e *Executor) readPastListPage(request *object.ListRequest, resumeKey string) (page PartialPage, seen object.Timestamp, err error) {
-	retains := func(policies *object.PolicySet, now object.Timestamp) bool {
-		return policies.RetainsPrefix(request.Prefix, request.At, now)
+	retains := func(policies *object.PolicySet) bool {
+		return policies.RetainsPrefix(request.Prefix, request.At)
 	}
 	page.Timestamp, page.UnchangedSince = request.At, request.At
 	seen, err = e.readPast(request.At, retains, func() (err error) {
@@ -186,7 +186,7 @@ func (e *Executor) FindUnneededVersions(start string, limit int) (page UnneededP
 			page.Next = key
 			return ""
 		}
-		if !policies.RetainsVersion(object.GetObjectKey(key), record.Version, record.GetRetainedEnd(), v.timestamp) {
+		if !policies.RetainsVersion(object.GetObjectKey(key), record.Version, record.GetRetainedEnd()) {
 			page.Keys = append(page.Keys, key)
 		}
 		return key + "\x00"

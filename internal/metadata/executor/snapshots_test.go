@@ -200,6 +200,7 @@ func drawSnapshotTransaction(h *harness, random *rand.Rand, model *snapshotModel
 		return h.newPolicyChange(drawElement(random, object.Put, object.Put, object.Delete), name, object.Policy{Prefix: prefix})
 	case choice < 5:
 		window := object.Policy{Kind: object.PolicyWindow, Prefix: "f/", Duration: drawElement(random, time.Second, 2*time.Second)}
+		window.Count = int64(h.closed.Add(-window.Duration))
 		return h.newPolicyChange(drawElement(random, object.Put, object.Put, object.Delete), "window", window)
 	case choice < 10 && len(snapshots) > 0:
 		snapshot := drawElement(random, snapshots...)
@@ -243,7 +244,7 @@ func TestI2SnapshotsMatchMultiversionModel(t *testing.T) {
 					comparePastState(h, random, model, indexes, snapshot.Prefix, snapshot.Version)
 				}
 				for _, window := range model.policies.GetPolicies(object.PolicyWindow) {
-					horizon := min(window.GetHorizon(h.closed), h.closed)
+					horizon := min(window.Since, h.closed)
 					comparePastState(h, random, model, indexes, window.Prefix, horizon+object.Timestamp(random.Uint64N(uint64(h.closed-horizon)+1)))
 				}
 			}

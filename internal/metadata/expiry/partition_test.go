@@ -29,6 +29,8 @@ type singleExecutor struct {
 
 	mutex   sync.Mutex
 	logTime time.Duration
+	// jumpedTime is the part of logTime that has not passed on the local clock.
+	jumpedTime time.Duration
 }
 
 func startSingleExecutor(t *testing.T) *singleExecutor {
@@ -57,7 +59,7 @@ func (m *singleExecutor) advanceTime(duration time.Duration) {
 	defer m.mutex.Unlock()
 	for range duration / tickInterval {
 		m.logTime += tickInterval
-		m.service.elapsed.observe(m.logTime, object.NewTimestamp(m.logTime), true)
+		m.service.elapsed.observe(m.logTime-m.jumpedTime, object.NewTimestamp(m.logTime), true)
 	}
 }
 

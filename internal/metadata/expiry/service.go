@@ -1,4 +1,4 @@
-// Package expiry deletes the objects whose TTL has passed, and those that a lifecycle rule covers.
+// Package expiry deletes the objects whose TTL has passed, and those that a lifecycle rule covers. It also advances the history windows.
 //
 // An expiry is an ordinary delete in the log. The first active executor of each partition finds the due
 // keys in its index, and submits deletes that do nothing if a key has been renewed. So its view may lag, two nodes
@@ -62,9 +62,9 @@ type Service struct {
 	// lifecycleSlots bounds the directories that are listed at once.
 	lifecycleSlots chan struct{}
 	// sharedAt is the local time of the last shareAges, and couldExpire the last argument of shareAgesIfDue.
-	sharedAt               time.Duration
-	couldExpire            bool
-	isAdvancing, isSharing atomic.Bool
+	sharedAt                                   time.Duration
+	couldExpire                                bool
+	isAdvancing, isSharing, isAdvancingWindows atomic.Bool
 
 	deletionCount *prometheus.CounterVec
 	delay         prometheus.Gauge
@@ -109,7 +109,7 @@ func (s *Service) startDueTasks(ctx context.Context, now object.Timestamp) {
 		}
 		return isEnded
 	})
-	var lifecycles []*object.ActivePolicy
+	var lifecycles, windows []*object.ActivePolicy
 	earliest, applied := executor.Latest, now
 	for _, e := range executors {
 		if s.partitions[e] == nil {
@@ -117,15 +117,16 @@ func (s *Service) startDueTasks(ctx context.Context, now object.Timestamp) {
 		}
 		earliest, applied = min(earliest, s.partitions[e].startPassIfDue(ctx, now)), min(applied, e.GetApplied())
 		if e.GetPartition().Index == 0 {
-			lifecycles = e.GetPolicies().GetPolicies(object.PolicyLifecycle)
+			lifecycles, windows = e.GetPolicies().GetPolicies(object.PolicyLifecycle), e.GetPolicies().GetPolicies(object.PolicyWindow)
 		}
 	}
 	s.followLifecycles(ctx, lifecycles)
+	s.followWindows(ctx, windows)
 	// Zero is no deadline, but the start of an executor's first pass.
 	if earliest != 0 {
 		s.delay.Set(max(now.GetLogTime()-earliest.GetLogTime(), 0).Seconds())
 	}
-	canExpire := earliest != executor.Latest || len(lifecycles) > 0
+	canExpire := earliest != executor.Latest || len(lifecycles)+len(windows) > 0
 	if len(executors) > 0 {
 		// The first pass only finds out whether there is a deadline.
 		s.shareAgesIfDue(ctx, canExpire && earliest != 0)

@@ -74,7 +74,7 @@ func (r *Router) recordClock(ctx context.Context, policies *object.PolicySet) er
 	now, wallTime, clocks := r.GetLogTime(), time.Now(), policies.GetPolicies(object.PolicyClock)
 	horizon := executor.Latest
 	for _, window := range policies.GetPolicies(object.PolicyWindow) {
-		horizon = min(horizon, window.GetHorizon(now))
+		horizon = min(horizon, window.Since)
 	}
 	current, count := object.NewClockPolicy(now, wallTime.UnixNano()), len(clocks)
 	switch {

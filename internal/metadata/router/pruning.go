@@ -20,38 +20,22 @@ const (
 	pruningLength, maxRunningPrunings = 256, 4
 	// A search pauses for pruningPauseFactor times as long as each of its steps, because its node serves clients.
 	pruningPauseFactor = 3
-	// A window releases versions all the time. They are searched for after windowPassDivisor parts of it, or after maxWindowPassInterval.
-	windowPassDivisor, maxWindowPassInterval = 8, 10 * time.Minute
 )
-
-// pruningPass describes the last complete pass through the retained versions of an executor.
-type pruningPass struct {
-	policyVersion object.Timestamp
-	startedAt     object.Timestamp
-}
-
-// isDue reports whether a version may have lost its last policy since the pass.
-func (p pruningPass) isDue(policies *object.PolicySet, now object.Timestamp) bool {
-	return policies.GetReleaseVersion() > p.policyVersion ||
-		slices.ContainsFunc(policies.GetPolicies(object.PolicyWindow), func(window *object.ActivePolicy) bool {
-			return now > p.startedAt.Add(min(window.Duration/windowPassDivisor, maxWindowPassInterval))
-		})
-}
 
 // runPruning deletes the retained versions that no policy needs. The first active executor of each partition
 // finds them and deletes them through the log, so the deletion of a snapshot is one small entry (I10).
 func (r *Router) runPruning(ctx context.Context) {
-	passes := make(map[*executor.Executor]pruningPass)
+	// passes holds the version of the policies at each executor's last complete pass.
+	passes := make(map[*executor.Executor]object.Timestamp)
 	for clock.Sleep(ctx, pruningInterval) == nil {
 		executors := r.getFirstExecutors()
-		maps.DeleteFunc(passes, func(e *executor.Executor, _ pruningPass) bool { return !slices.Contains(executors, e) })
+		maps.DeleteFunc(passes, func(e *executor.Executor, _ object.Timestamp) bool { return !slices.Contains(executors, e) })
 		for _, e := range executors {
-			now := r.GetLogTime()
-			if e.GetProgress().Usage.RetainedCount == 0 || !passes[e].isDue(e.GetPolicies(), now) {
+			if e.GetProgress().Usage.RetainedCount == 0 || e.GetPolicies().GetReleaseVersion() <= passes[e] {
 				continue
 			}
 			if policyVersion, err := r.pruneVersions(ctx, e); err == nil {
-				passes[e] = pruningPass{policyVersion, now}
+				passes[e] = policyVersion
 			} else {
 				r.config.Logger.Debug("cannot delete the versions that no snapshot needs", "error", err)
 			}
@@ -61,10 +45,6 @@ func (r *Router) runPruning(ctx context.Context) {
 
 // pruneVersions makes one pass, and returns the version of the policies at its start.
 func (r *Router) pruneVersions(ctx context.Context, e *executor.Executor) (policyVersion object.Timestamp, err error) {
-	// A window ends at the applied position, which stands still while the log is idle.
-	if len(e.GetPolicies().GetPolicies(object.PolicyWindow)) > 0 && e.GetApplied().Add(pruningInterval) < r.GetLogTime() {
-		_, err = r.AdvanceSnapshot(ctx)
-	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxRunningPrunings)
 	for page := (executor.UnneededPage{Next: object.RetainedPrefix}); page.Next != "" && err == nil; {

@@ -210,7 +210,7 @@ func (m *Metadata) Submit(_ context.Context, submitted *object.Transaction) (obj
 func (m *Metadata) lookUpRecord(request object.LookupRequest) (object.LookupResult, error) {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if err := m.checkSnapshot(request.At, m.policies.RetainsKey(request.Key, request.At, m.last)); err != nil {
+	if err := m.checkSnapshot(request.At, m.policies.RetainsKey(request.Key, request.At)); err != nil {
 		return object.LookupResult{}, err
 	}
 	return object.LookupResult{Record: m.getRecord(request.Key, request.At)}, nil
@@ -275,7 +275,7 @@ func (m *Metadata) List(_ context.Context, request object.ListRequest) (object.L
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	page := object.ListPage{Timestamp: request.At}
-	if err := m.checkSnapshot(request.At, m.policies.RetainsPrefix(request.Prefix, request.At, m.last)); err != nil {
+	if err := m.checkSnapshot(request.At, m.policies.RetainsPrefix(request.Prefix, request.At)); err != nil {
 		return page, err
 	}
 	if request.At == 0 {

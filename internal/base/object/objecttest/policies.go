@@ -6,7 +6,7 @@ import "tierstore.example/tierstore/internal/base/object"
 func (s state) GetPolicies() *object.PolicySet { return s.policies }
 
 func (m *Metadata) retainVersion(key string, replaced *object.Record, end object.Timestamp) {
-	if replaced != nil && m.policies.RetainsVersion(key, replaced.Version, end, end) {
+	if replaced != nil && m.policies.RetainsVersion(key, replaced.Version, end) {
 		retained := revision{end, object.NewRetainedRecord(replaced, end)}
 		m.keys.ReplaceOrInsert(&history{key: object.GetRetainedKey(key, replaced.Version), revisions: []revision{retained}})
 	}
@@ -31,7 +31,7 @@ func (m *Metadata) changePolicies(transaction *object.Transaction, version objec
 	var unneeded []*history
 	m.visitKeys(object.RetainedPrefix, "", func(h *history) bool {
 		record := h.getRecord(0)
-		if record == nil || !m.policies.RetainsVersion(object.GetObjectKey(h.key), record.Version, record.GetRetainedEnd(), version) {
+		if record == nil || !m.policies.RetainsVersion(object.GetObjectKey(h.key), record.Version, record.GetRetainedEnd()) {
 			unneeded = append(unneeded, h)
 		}
 		return true
