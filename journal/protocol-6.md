@@ -26,7 +26,7 @@ each message with the bytes that df01aae's code wrote.
 | `blockstore.Size` | `NeedsCollection` |
 | `maintenance.delivery` | `temperatures`. They had been interleaved with version 5's `end`, and now follow all of those |
 
-The JSON of the status and of the collector's steps has new fields, which df01aae ignores. None changes what it must do.
+The JSON of the status and of the collector's steps has new fields, which df01aae ignores. None changes what it must do, and `stepReply.UsedBytes` is used from version 6.
 
 ## Methods and behaviour between nodes
 
@@ -54,6 +54,8 @@ Deferred rounds, pacing, pack groups and timed pings have no gate. They use vers
 | Retained keys, which are in the slot of their object | Nodes refuse them |
 | Up to 100,000 operations in a transaction | The limit is 32,768 |
 | The event log | Executors record nothing |
+| `tagCommitAdvance`, which keeps a writer's fast clock out of the commit time | Executors do not set it |
+| A `Delete` and a `Put` of one key in a transaction obey its read reservation | They end it |
 | `tagUnconditional` and `tagIndependentWrite` hold a clock beside the age | Executors ignore a value of over 10 bytes, and the client sends only the age |
 
 The last row was a divergence: df01aae's executors ignored the longer value and the later ones stored it, so the replicas of a
@@ -75,7 +77,7 @@ that mounts and endpoints deleted; the keys and lifetimes are the same.
 | Blocks | `block_directories`, with `disks.json` and the disks' identities | A node refuses to start with it before version 6 |
 | Blocks | The generation in a name ends at 255 instead of 65,535 | None. It counts the names of one block that could not be replaced |
 | `audit/` | New | None: df01aae ignores it |
-| Backup | Format 3 | Format 2 is written before version 6 |
+| Backup | Format 3, whose header has the attributes of the root | Format 2 is written before version 6 |
 
 ## The mount
 
@@ -88,6 +90,7 @@ The handover state has format 3, and formats 1 and 2 are read and written as rel
 | --- | --- | --- |
 | Node table | Adds `fileNodeSalt` | The new worker keeps its own salt, and journals the inherited nodes |
 | View | Has two modes, and no counts of `stat` | The default mode continues as strict. A `statVersion` is written with a count of 1 |
+| Write buffer | Adds the size that its commit requires | It requires none |
 | Lost descriptor | Adds the ranges of its locks | It has none |
 | Read pass | Adds `lastStart`, `callStart`, `displacement`, `hidden.firstOffset` and `isUnused` | They are read as zero. Unused shared pages are written as ambiguous, which gives `ESTALE` instead of a replaced version |
 
