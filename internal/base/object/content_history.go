@@ -67,6 +67,13 @@ func (i *Info) GetContentHistory() (ContentHistory, bool) {
 	return history, history.UnknownThrough == 0
 }
 
+// IsPutVersion reports whether version may be that of the Put which began the generation. That is above the Generation
+// if the Put has given a provisional one, as a batch of write-behind does.
+func (i *Info) IsPutVersion(version Timestamp) bool {
+	history, isRecorded := i.GetContentHistory()
+	return version == i.Generation || isRecorded && version != 0 && version == history.UnknownThrough
+}
+
 // KeepContentHistory makes m, the Put of a move, give its object the history of source.
 func (m *Mutation) KeepContentHistory(source *Info) {
 	history, _ := source.GetContentHistory()

@@ -104,7 +104,7 @@ func (o *Ordering) Decide(current *object.Info) Action {
 	switch {
 	case r.IsOrderedFirst || r.hasPaused:
 		return Refuse
-	case order == otherLast && version == current.Generation:
+	case order == otherLast && current.IsPutVersion(version):
 		return KeepContent
 	case o.idleTime > MaxOverlapTime && !isWrittenFirst, r.isReplacedBy(current) && mayHaveKeptAppends(current, &history):
 		return Refuse
@@ -136,7 +136,7 @@ func (o *Ordering) Decide(current *object.Info) Action {
 // does not say which of them follow another rewrite's truncation, so that rewrite can neither keep nor erase them.
 func mayHaveKeptAppends(current *object.Info, history *object.ContentHistory) bool {
 	version, _ := current.GetIndependentWrite()
-	return history.OverwriteVersion == current.Generation && version != current.Generation && history.SizeBeforeAppends < current.Size
+	return current.IsPutVersion(history.OverwriteVersion) && !current.IsPutVersion(version) && history.SizeBeforeAppends < current.Size
 }
 
 // writeOrder relates the last write of another writer to the rewrite's latest change.

@@ -54,8 +54,8 @@ func (r *Rewrite) FindAppends(current *object.Info) (offset int64, isFound bool)
 	history, _ := current.GetContentHistory()
 	switch {
 	case r.Base.Version == 0:
-		// Another writer has created the file empty.
-		return 0, history.OverwriteVersion == current.Generation && history.SizeBeforeAppends == 0 && current.Size > 0
+		// Another writer has created the file empty, or emptied it.
+		return 0, history.SizeBeforeAppends == 0 && current.Size > 0
 	case r.isReplacedBy(current):
 		return 0, false
 	case history.OverwriteVersion <= r.Base.Version:

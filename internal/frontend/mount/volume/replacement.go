@@ -35,6 +35,10 @@ func (s *submission) submitReplacement() error {
 		if backend.IsFrozen(&s.known) || hadTTL && object.IsRemovedKey(s.known.Key) {
 			return unix.ESTALE
 		}
+		if v.Store.Client.HasDiverged(&d.Rewrite.Base) {
+			// The appends that followed the truncation cannot be told from the truncated bytes.
+			return unix.ESTALE
+		}
 		condition := fstree.RequireUnreserved(s.known.Key, s.known.FileID)
 		if current.Version == reservedVersion {
 			condition = clientcore.IfFileID(s.known.Key, s.known.FileID)

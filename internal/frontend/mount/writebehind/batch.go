@@ -156,6 +156,12 @@ func (q *Queue) applyStep(b *batch, e *evaluation, added step) {
 	change := b.getChange(e.bases[mutation.Key])
 	previous := cmp.Or(change.final, change.base)
 	result.outcome = b.outcome
+	if (isInPlace(mutation.Kind) || mutation.Kind == object.SetAttributes) && !object.IsDirectory(mutation.Key) {
+		result.base = previous
+		if previous.outcome == b.outcome {
+			result.base = previous.base
+		}
+	}
 	switch {
 	case mutation.Kind == object.Delete && change.isRemoved:
 		// The first step deletes the base. A Put that stayed would bring its directory back.

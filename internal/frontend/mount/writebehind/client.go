@@ -57,6 +57,16 @@ func (c *Client) ReserveValidity(key string, version clientcore.Version) time.Du
 	return c.Client.ReserveValidity(key, version)
 }
 
+// HasDiverged reports whether another writer's change may have preceded the commit of known, whose size then is not that of any stored version.
+func (c *Client) HasDiverged(known *clientcore.Info) bool {
+	if c.Queue == nil || known.Version == 0 {
+		return false
+	}
+	c.Queue.mutex.Lock()
+	defer c.Queue.mutex.Unlock()
+	return known.Version <= *c.Queue.getDivergedVersion(known.FileID)
+}
+
 // readPending answers request if the store cannot. Otherwise it may return a batch for which the read must wait. It requires q.mutex.
 func (q *Queue) readPending(request *clientcore.ReadRequest) (_ clientcore.Object, isAnswered bool, obstacle *outcome) {
 	pending := q.overlay.findPending(request.Key)
@@ -79,6 +89,18 @@ func (q *Queue) readPending(request *clientcore.ReadRequest) (_ clientcore.Objec
 	return result, true, nil
 }
 
+// findUnvalidated returns the pending state of key if it may lack a change that the store has acknowledged
+// to another writer, or else nil. It requires q.mutex.
+func (q *Queue) findUnvalidated(key string) *state {
+	pending := q.overlay.findPending(key)
+	if base := pending.findStoredBase(); base != nil {
+		if cached, isFresh := q.store.GetCached(key); !isFresh || !base.isStoredAt(cached.Version) {
+			return pending
+		}
+	}
+	return nil
+}
+
 // adjustStored takes a result of the store. It requires q.mutex.
 func (q *Queue) adjustStored(stored *clientcore.Object) {
 	// A validity does not delay the queue's own changes.
@@ -94,6 +116,8 @@ type readPlan struct {
 	// stored has the reads for the store, and storedIndexes their indexes in results.
 	stored        []clientcore.ReadRequest
 	storedIndexes []int
+	// validated has the pending states that answer a read, by its index in stored, if the store still has their bases.
+	validated map[int]*state
 }
 
 // planReads returns a batch instead if a read must wait for it.
@@ -105,25 +129,39 @@ func (q *Queue) planReads(requests []clientcore.ReadRequest) (plan readPlan, obs
 		var isAnswered bool
 		if plan.results[index], isAnswered, obstacle = q.readPending(&requests[index]); obstacle != nil {
 			return plan, obstacle
-		} else if !isAnswered {
-			plan.stored, plan.storedIndexes = append(plan.stored, requests[index]), append(plan.storedIndexes, index)
 		}
+		request := requests[index]
+		if pending := q.findUnvalidated(request.Key); pending != nil {
+			if plan.validated == nil {
+				plan.validated = make(map[int]*state)
+			}
+			plan.validated[len(plan.stored)], request = pending, clientcore.ReadRequest{Key: request.Key}
+		} else if isAnswered {
+			continue
+		}
+		plan.stored, plan.storedIndexes = append(plan.stored, request), append(plan.storedIndexes, index)
 	}
 	return plan, nil
 }
 
 // finishReads takes the results of plan.stored. A change that was accepted since is concurrent with the reads.
-func (q *Queue) finishReads(plan *readPlan, stored []clientcore.Object) []clientcore.Object {
+// If it returns a batch, the reads must be repeated after that.
+func (q *Queue) finishReads(plan *readPlan, stored []clientcore.Object) (_ []clientcore.Object, obstacle *outcome) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for position, index := range plan.storedIndexes {
-		plan.results[index] = stored[position]
-		q.adjustStored(&plan.results[index])
+		pending := plan.validated[position]
+		if pending == nil {
+			plan.results[index] = stored[position]
+			q.adjustStored(&plan.results[index])
+		} else if base := pending.findStoredBase(); base == nil || !base.isStoredAt(stored[position].Version) {
+			return nil, pending.outcome
+		}
 	}
-	return plan.results
+	return plan.results, nil
 }
 
-// GetCached includes the pending states, which are fresh.
+// GetCached includes the pending states.
 func (c *Client) GetCached(key string) (_ *clientcore.Object, isFresh bool) {
 	q := c.Queue
 	if q == nil {
@@ -131,9 +169,10 @@ func (c *Client) GetCached(key string) (_ *clientcore.Object, isFresh bool) {
 	}
 	q.mutex.Lock()
 	result, isAnswered, obstacle := q.readPending(&clientcore.ReadRequest{Key: key, IsShared: true})
+	isValid := isAnswered && q.findUnvalidated(key) == nil
 	q.mutex.Unlock()
 	if isAnswered || obstacle != nil {
-		return &result, isAnswered
+		return &result, isValid
 	}
 	cached, isFresh := c.Client.GetCached(key)
 	if cached == nil {
@@ -153,17 +192,18 @@ func (c *Client) ReadMany(ctx context.Context, requests ...clientcore.ReadReques
 	}
 	for {
 		plan, obstacle := c.Queue.planReads(requests)
-		if obstacle != nil {
-			if err := waitFor(ctx, obstacle.done); err != nil {
+		if obstacle == nil {
+			stored, err := c.Client.ReadMany(ctx, plan.stored...)
+			if err != nil {
 				return nil, err
 			}
-			continue
+			if stored, obstacle = c.Queue.finishReads(&plan, stored); obstacle == nil {
+				return stored, nil
+			}
 		}
-		stored, err := c.Client.ReadMany(ctx, plan.stored...)
-		if err != nil {
+		if err := waitFor(ctx, obstacle.done); err != nil {
 			return nil, err
 		}
-		return c.Queue.finishReads(&plan, stored), nil
 	}
 }
 
@@ -173,7 +213,7 @@ func (c *Client) TryReadMany(requests []clientcore.ReadRequest, done func([]clie
 		return c.Client.TryReadMany(requests, done)
 	}
 	plan, obstacle := c.Queue.planReads(requests)
-	if obstacle != nil {
+	if obstacle != nil || len(plan.validated) > 0 {
 		return false
 	} else if len(plan.stored) == 0 {
 		go done(plan.results, nil)
@@ -183,7 +223,8 @@ func (c *Client) TryReadMany(requests []clientcore.ReadRequest, done func([]clie
 		if err != nil {
 			done(nil, err)
 		} else {
-			done(c.Queue.finishReads(&plan, stored), nil)
+			results, _ := c.Queue.finishReads(&plan, stored)
+			done(results, nil)
 		}
 	})
 }

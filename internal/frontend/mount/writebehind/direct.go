@@ -109,6 +109,9 @@ func (q *Queue) translateTransaction(transaction clientcore.Transaction) clientc
 
 // noteApplied follows the commit or the acceptance of transaction. It requires q.mutex.
 func (q *Queue) noteApplied(transaction *clientcore.Transaction) {
+	if q.losses.hasLoss() {
+		q.losses.followMoves(transaction.Mutations)
+	}
 	for index := range transaction.Mutations {
 		switch mutation := transaction.Mutations[index].GetWireMutation(); {
 		case mutation.Kind == object.Delete:

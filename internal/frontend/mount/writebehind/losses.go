@@ -90,12 +90,18 @@ func listAffectedIDs(e *evaluation) (ids []uint64) {
 				ids = append(ids, changed.object.FileID)
 			}
 		}
-		if !object.IsDirectory(key) {
-			key = object.GetParent(key)
-		}
-		for ; !isInternalKey(key) && !isListed[key]; key = object.GetParent(key) {
-			ids, isListed[key] = append(ids, xxh3.HashString(key)), true
-		}
+		ids = appendDirectoryIDs(ids, key, isListed)
+	}
+	return ids
+}
+
+// appendDirectoryIDs appends the ID of each directory at or above key that is not yet in isListed.
+func appendDirectoryIDs(ids []uint64, key string, isListed map[string]bool) []uint64 {
+	if !object.IsDirectory(key) {
+		key = object.GetParent(key)
+	}
+	for ; !isInternalKey(key) && !isListed[key]; key = object.GetParent(key) {
+		ids, isListed[key] = append(ids, xxh3.HashString(key)), true
 	}
 	return ids
 }
@@ -157,6 +163,23 @@ func (t *lossTable) addLostID(id uint64) {
 	t.lostIndexes[id] = lost.length.Load()
 	lost.ids[t.lostIndexes[id]] = id
 	lost.length.Add(1)
+}
+
+// followMoves makes the directories at and above the new key of each affected object that mutations move affected too.
+func (t *lossTable) followMoves(mutations []clientcore.Mutation) {
+	isAffected, isListed := make(map[uint64]bool), make(map[string]bool)
+	for index := range mutations {
+		if mutation := mutations[index].GetWireMutation(); mutation.Kind == object.Delete && mutation.FileID != 0 {
+			isAffected[mutation.FileID] = t.isAffected(mutation.Key, mutation.FileID)
+		}
+	}
+	for index := range mutations {
+		if mutation := mutations[index].GetWireMutation(); mutation.Kind == object.Put && isAffected[mutation.FileID] {
+			for _, id := range appendDirectoryIDs(nil, mutation.Key, isListed) {
+				t.addLostID(id)
+			}
+		}
+	}
 }
 
 // forgetFile follows a rewrite.

@@ -20,7 +20,7 @@ type outcome struct {
 	hasLoss, isFenced bool
 }
 
-// state is one version of a key, which may be absent. Queue.mutex guards isDiverged and origin, and the rest does not change.
+// state is one version of a key, which may be absent. Queue.mutex guards isDiverged, origin and base, and the rest does not change.
 type state struct {
 	// object has either all of the content or none. Its version is provisional unless outcome is nil.
 	object clientcore.Object
@@ -28,6 +28,8 @@ type state struct {
 	outcome *outcome
 	// origin, unless it is nil, is an earlier state with the same content, from before that batch.
 	origin *state
+	// base, unless it is nil, is the state of the file before that batch, which has changed it in place. Another writer's change may come between them.
+	base *state
 	// creation, unless it is nil, is the outcome of the batch that makes this directory. The store has no key under it before that.
 	creation *outcome
 	// isDiverged says that the committed state also includes a concurrent change by another writer.
@@ -37,6 +39,19 @@ type state struct {
 func (s *state) isPending() bool { return s.outcome != nil && s.outcome.version == 0 }
 
 func (s *state) hasContent() bool { return int64(len(s.object.Data)) == s.object.Size }
+
+// findStoredBase returns the stored state on which s builds, or nil if a change by another writer cannot become a part of s.
+func (s *state) findStoredBase() *state {
+	for s != nil && s.isPending() {
+		s = s.base
+	}
+	return s
+}
+
+// isStoredAt reports whether s, which is not pending, is all that the store has at version.
+func (s *state) isStoredAt(version clientcore.Version) bool {
+	return s.getStoredVersion() == version && !s.isDiverged
+}
 
 // getStoredVersion takes a state that is not pending.
 func (s *state) getStoredVersion() clientcore.Version {
@@ -80,7 +95,7 @@ func (o *overlay) removeState(removed *state) {
 
 // retireState follows the commit of final, and frees its content.
 func (o *overlay) retireState(final *state) {
-	final.origin = nil
+	final.origin, final.base = nil, nil
 	if o.getState(final.object.Key) != final {
 		return
 	}

@@ -17,7 +17,7 @@ const (
 	// maxBatchCount bounds the batches that are in flight or waiting, and with maxBatchSize the queue's memory.
 	maxBatchCount = 4
 	// maxPendingAge is the age of the oldest batch from which changes and reads of pending keys wait for it.
-	// The overlay hides later changes of its keys by other writers, and this bounds the time for which it does.
+	// The overlay hides a conflicting change by another writer, and this bounds the time until that drops the queue.
 	maxPendingAge = 2 * time.Second
 )
 
@@ -56,7 +56,9 @@ type Queue struct {
 	lastVersion clientcore.Version
 	// directVersion is the latest version of a commit that has bypassed the queue.
 	directVersion clientcore.Version
-	reservations  reservationTable
+	// divergedVersions bounds the provisional versions of the diverged states, by a hash of their FileID.
+	divergedVersions [1021]clientcore.Version
+	reservations     reservationTable
 	// lastChangeAt is the clock time of the latest accepted transaction.
 	lastChangeAt time.Duration
 	// suspensionCount is the number of calls of Suspend that are in effect.
