@@ -9,6 +9,7 @@ import (
 	"testing"
 	"unsafe"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -212,7 +213,7 @@ func TestCloseOrFsyncInOtherThreadKeepsSplitAppendWhole(t *testing.T) {
 		stop := runUntilStopped(t, func() error { return interfere(log) })
 		for count := 1; count <= 2; count++ {
 			must(unix.Write(int(log.Fd()), []byte(record)))
-			require.EqualValues(t, count*len(record), must(os.Stat(b.getPath(name))).Size(), "size after %d appends beside %s", count, name)
+			assert.EqualValues(t, count*len(record), must(os.Stat(b.getPath(name))).Size(), "size after %d appends beside %s", count, name)
 		}
 		stop()
 	}

@@ -109,37 +109,28 @@ func TestFsyncCommitsRewriteOfOtherDescriptor(t *testing.T) {
 	b.expectContent("f", "new")
 }
 
-func TestInterruptedCallDropsWriteBuffer(t *testing.T) {
+func TestKilledCallDropsWriteBuffer(t *testing.T) {
 	for _, call := range []string{"os.fsync(3)", "os.close(os.dup(3))"} {
 		m, faults := startMountWithCommitFaults(t, "-timeout", "1h")
 		m.write("f", "old")
 		other := m.open("f", unix.O_RDONLY)
 		faults.refuseCommits(object.ErrUnavailable)
 		caller := m.newShell(`exec 3<>f python3 -uc '
-import os, signal, sys
-signal.signal(signal.SIGALRM, lambda *_: None)
+import os, signal
 os.write(3, b"new")
 input()
-signal.setitimer(signal.ITIMER_REAL, 0.05, 0.05)
-try: ` + call + `
-except OSError: print("F")
-else: print("S")
-signal.setitimer(signal.ITIMER_REAL, 0)
-sys.stdin.read()'`)
-		input, output := must(caller.StdinPipe()), must(caller.StdoutPipe())
+signal.setitimer(signal.ITIMER_REAL, 0.05)
+` + call + `'`)
+		input := must(caller.StdinPipe())
 		check(t, caller.Start())
 		faults.waitForRefusal(t)
 		must(input.Write([]byte("\n")))
-		result := make([]byte, 1)
-		must(output.Read(result))
-		if string(result) != "F" {
+		if caller.Wait() == nil {
 			t.Errorf("%s succeeded while commits were refused", call)
 		}
 		faults.acceptCommits()
 		m.waitForEmptyWriteBuffers()
 		expectOneFailedFsync(t, "another descriptor after "+call, other)
-		check(t, input.Close())
-		check(t, caller.Wait())
 	}
 }
 

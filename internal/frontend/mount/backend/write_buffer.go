@@ -3,6 +3,7 @@ package backend
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -38,6 +39,9 @@ const (
 	NotTruncated = math.MaxInt64
 )
 
+// ErrWaitEnded says that a caller has stopped waiting for an upload or a commit, which goes on.
+var ErrWaitEnded = fmt.Errorf("the wait for the file's upload or commit has ended: %w", clientcore.ErrUnavailable)
+
 // WriteBuffer is the uncommitted changes of one object. From lowest to highest its
 // layers are the committed bytes below KeptSize, Lower, Ranges and Appended.
 type WriteBuffer struct {
@@ -61,6 +65,8 @@ type WriteBuffer struct {
 	LowerOffset  int64
 	Uploader     *clientcore.Uploader
 	cancelUpload context.CancelFunc
+	// flushDone is closed at the end of a flush of Uploader that its caller has stopped waiting for. It may be nil.
+	flushDone chan struct{}
 	// UploadedSize is the length of Lower while writes may continue Uploader.
 	UploadedSize int64
 	isUploading  bool
@@ -106,7 +112,14 @@ func (d *WriteBuffer) AddMemory(size int64) {
 func (d *WriteBuffer) Discard() {
 	d.AddMemory(-d.MemorySize)
 	if d.Uploader != nil {
-		go d.Uploader.Close() //nolint:errcheck // It may wait for the store, and always returns nil.
+		go func(uploader *clientcore.Uploader, flushDone chan struct{}) {
+			if flushDone != nil {
+				<-flushDone
+			}
+			// It may wait for the store, and always returns nil.
+			_ = uploader.Close()
+		}(d.Uploader, d.flushDone)
+		d.flushDone = nil
 		d.cancelUpload()
 	}
 }
@@ -259,10 +272,51 @@ func (d *WriteBuffer) abortUploadWith(w waiter) (stop func() bool) {
 }
 
 func (d *WriteBuffer) upload(w waiter, data []byte) error {
+	if err := d.awaitFlush(w); err != nil {
+		return err
+	}
 	defer d.abortUploadWith(w)()
 	d.UploadedSize += int64(len(data))
 	_, err := d.Uploader.Write(data)
 	return err
+}
+
+// awaitFlush precedes each use of d.Uploader.
+func (d *WriteBuffer) awaitFlush(w waiter) error {
+	if d.flushDone == nil {
+		return nil
+	}
+	select {
+	case <-d.flushDone:
+		d.flushDone = nil
+		return nil
+	case <-w.GetContext().Done():
+		return ErrWaitEnded
+	}
+}
+
+// flushUploader leaves the upload running if a request stops waiting, because that may be a reader's.
+func (d *WriteBuffer) flushUploader(w waiter) (clientcore.Value, error) {
+	if _, isRequest := w.(*request); !isRequest {
+		defer d.abortUploadWith(w)()
+		return d.Uploader.Flush()
+	}
+	var value clientcore.Value
+	var err error
+	uploader, done := d.Uploader, make(chan struct{})
+	d.flushDone = done
+	timeout := time.AfterFunc(d.store.Timeout, d.cancelUpload)
+	d.store.BackgroundMutex.RLock()
+	go func() {
+		defer d.store.BackgroundMutex.RUnlock()
+		defer close(done)
+		defer timeout.Stop()
+		value, err = uploader.Flush()
+	}()
+	if waitErr := d.awaitFlush(w); waitErr != nil {
+		return clientcore.Value{}, waitErr
+	}
+	return value, err
 }
 
 // FinishUpload makes lower current and renews its deadline.
@@ -270,8 +324,10 @@ func (d *WriteBuffer) FinishUpload(w waiter) error {
 	if d.Uploader == nil {
 		return nil
 	}
-	defer d.abortUploadWith(w)()
-	value, err := d.Uploader.Flush()
+	if err := d.awaitFlush(w); err != nil {
+		return err
+	}
+	value, err := d.flushUploader(w)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package filelock
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/clock"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
@@ -196,6 +198,14 @@ func (m *Manager) release(r *request, f *lockedFile, event closeEvent) error {
 	err := m.finishCloses(r, f)
 	if err != nil {
 		go m.watchCloses(f)
+	}
+	for _, held := range locks {
+		if held.holder.descriptor != event.descriptor {
+			continue
+		} else if cause := held.holder.dropCause.Swap(nil); cause != nil && err == nil {
+			// Any other errno would deny that the lock has been freed.
+			err = fmt.Errorf("the unlock has dropped writes: %w: %w", *cause, clientcore.ErrUnknownOutcome)
+		}
 	}
 	return err
 }

@@ -26,6 +26,8 @@ type lockHolder struct {
 	session, formerSession *session
 	// releaser has made the latest unlock or close of descriptor. The kernel does not say who makes the last close.
 	releaser atomic.Pointer[process]
+	// dropCause is set if a release has dropped writes, until an unlock has reported that.
+	dropCause atomic.Pointer[error]
 	// isClosed says that the last close has happened. lockedFile.mutex guards it.
 	isClosed bool
 	// isOfFormerMount says that the descriptor is on another device, whose file of records names the lock.

@@ -29,7 +29,7 @@ func (c *waitingCall) scheduleCancellation(deadline time.Duration) {
 		return
 	}
 	time.AfterFunc(InterruptDelay, func() {
-		if c.ctx.Err() == nil && hasOnlyIgnorableSignals(c.threadID) {
+		if c.ctx.Err() == nil && hasOnlyIgnorableSignals(c.threadID, c.endsOnlyWithCaller) {
 			c.scheduleCancellation(deadline)
 		} else {
 			c.cancel(unix.EINTR)
@@ -38,9 +38,11 @@ func (c *waitingCall) scheduleCancellation(deadline time.Duration) {
 }
 
 // hasOnlyIgnorableSignals reports whether each unblocked pending signal of the thread is one that
-// is ignored by default, such as the Go runtime's SIGURG. It returns false if /proc does not show the thread.
-func hasOnlyIgnorableSignals(threadID uint32) bool {
-	const ignorableMask = 1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1)
+// is ignored by default, such as the Go runtime's SIGURG. With onlyFatal, so is each that the thread survives.
+// It returns false if /proc does not show the thread.
+func hasOnlyIgnorableSignals(threadID uint32, onlyFatal bool) bool {
+	const stopMask = 1<<(unix.SIGSTOP-1) | 1<<(unix.SIGTSTP-1) | 1<<(unix.SIGTTIN-1) | 1<<(unix.SIGTTOU-1) | 1<<(unix.SIGCONT-1)
+	ignorableMask := uint64(1<<(unix.SIGCHLD-1) | 1<<(unix.SIGURG-1) | 1<<(unix.SIGWINCH-1))
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", threadID))
 	if err != nil {
 		return false
@@ -54,6 +56,10 @@ func hasOnlyIgnorableSignals(threadID uint32) bool {
 			pendingMask |= mask
 		case "SigBlk":
 			blockedMask = mask
+		case "SigCgt":
+			if onlyFatal {
+				ignorableMask |= mask | stopMask
+			}
 		}
 	}
 	return pendingMask&^blockedMask&^ignorableMask == 0

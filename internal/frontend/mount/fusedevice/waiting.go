@@ -37,6 +37,8 @@ type waitingCall struct {
 	// refusal, unless zero, ends the call as soon as it blocks.
 	refusal       unix.Errno
 	isInterrupted bool
+	// endsOnlyWithCaller says that a cancellation may drop accepted writes, so that only a fatal signal causes one.
+	endsOnlyWithCaller bool
 	// threadID is the caller, or zero if the kernel does not name one.
 	threadID uint32
 	// isShortened says that the call spent most of its timeout before this request.
@@ -56,6 +58,7 @@ func (s *Server) addCall(request *Request) {
 		return
 	}
 	request.call = &waitingCall{startedAt: clock.Now(), threadID: request.Pid}
+	request.call.endsOnlyWithCaller = request.Opcode == OpWrite || request.Opcode == OpFlush || request.Opcode == OpFsync
 	s.queues.setDeadline(request, s.timeout)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

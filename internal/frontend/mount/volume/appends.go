@@ -139,6 +139,20 @@ func (h *Handle) endPartialAppend(r *request, f *File) {
 	f.addWriter(writer{h, lockOwner})
 }
 
+// dropPartialAppend serves the release of a descriptor that was closed during an append, which then returned a short count.
+func (h *Handle) dropPartialAppend() {
+	f := h.File.Load()
+	f.volume.mutex.Lock()
+	hasPartialAppend := h.partial != nil
+	if hasPartialAppend {
+		h.takePartialAppend()
+	}
+	f.volume.mutex.Unlock()
+	if hasPartialAppend {
+		f.publishLoss(unix.EBADF)
+	}
+}
+
 // commitAppends precedes a read that ends at end. An append has no offset before its
 // commit, because another site's may come first. It requires f.mutex.
 func (f *File) commitAppends(r *request, baseSize, end int64) error {

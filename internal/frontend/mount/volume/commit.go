@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
@@ -12,7 +13,8 @@ import (
 
 // commit makes the write buffer durable, or drops it and records the failure.
 func (f *File) commit(w waiter) error {
-	err := f.commitOrKeep(w)
+	err := f.runCommit(w, true)
+	f.mergeDuplicate()
 	if err != nil && f.WriteBuffer != nil {
 		return f.failWriteBuffer(err)
 	}
@@ -23,10 +25,14 @@ func (f *File) commit(w waiter) error {
 // transient one it keeps the write buffer for the write-back.
 func (f *File) commitOrKeep(w waiter) error {
 	err := f.commitOrKeepInPlace(w)
+	f.mergeDuplicate()
+	return err
+}
+
+func (f *File) mergeDuplicate() {
 	if f.state.GetState().Phase == openfile.Duplicate && f.WriteBuffer == nil {
 		f.handOverHandles()
 	}
-	return err
 }
 
 // mergeAndUnlock unlocks f.mutex after a call that may have ended a pending file. The descriptors of
@@ -40,14 +46,23 @@ func (f *File) mergeAndUnlock(w waiter) {
 }
 
 // commitOrKeepInPlace is commitOrKeep for a caller that goes on using f, and ends with mergeAndUnlock.
-func (f *File) commitOrKeepInPlace(w waiter) error {
-	if f.WriteBuffer == nil {
-		return nil
+func (f *File) commitOrKeepInPlace(w waiter) error { return f.runCommit(w, false) }
+
+// runCommit takes isOwner if the caller's failure drops the write buffer in any case.
+func (f *File) runCommit(w waiter, isOwner bool) error {
+	if err := f.awaitDetachedCommit(w); err != nil || f.WriteBuffer == nil {
+		return err
 	}
-	err := submitWriteBuffer(w, f)
+	return f.endCommit(submitWriteBuffer(w, f, isOwner))
+}
+
+// endCommit frees, keeps or drops the write buffer after a commit with the result err, and returns that.
+func (f *File) endCommit(err error) error {
 	switch {
 	case err == nil:
 		f.clearWriteBuffer()
+	case errors.Is(err, backend.ErrWaitEnded):
+		f.scheduleWriteBack()
 	case !fstree.IsTransient(err) || f.WriteBuffer.Uploader != nil || f.isAbandoned.Load():
 		return f.failWriteBuffer(err)
 	default:
@@ -80,6 +95,7 @@ func (f *File) clearWriteBuffer() {
 
 // failWriteBuffer drops the write buffer, so that it cannot apply after its error was reported.
 func (f *File) failWriteBuffer(err error) error {
+	err = f.cancelDetachedCommit(err)
 	f.recordLoss(err)
 	f.clearWriteBuffer()
 	f.volume.mutex.Lock()
@@ -121,6 +137,10 @@ func (f *File) writeBack(w waiter) error {
 		return nil //nolint:nilerr
 	}
 	defer f.mutex.Unlock()
+	if f.detached != nil {
+		// Its result schedules the next write-back.
+		return nil
+	}
 	f.dropAbandonedBuffer()
 	writeBuffer := f.WriteBuffer
 	if writeBuffer == nil || f.writeBackTimer == nil || f.IsUnlinked() {

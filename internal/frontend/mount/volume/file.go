@@ -55,6 +55,8 @@ type File struct {
 	// writers have been told that their changes of WriteBuffer were accepted.
 	writers    []writer
 	rangeLimit openfile.RangeLimit
+	// detached is a commit of WriteBuffer whose caller has stopped waiting. No use of WriteBuffer may precede its result.
+	detached *detachedCommit
 	// changedRanges records the writes in place of WriteBuffer.
 	changedRanges *lostranges.Change
 	// successor has taken over the handles, in the phase openfile.Merged.
@@ -126,6 +128,10 @@ func (f *File) IsVisibleTo(threadID uint32) bool {
 func (f *File) lock(w waiter) (*File, error) {
 	for ; ; f = f.successor {
 		if err := f.mutex.Lock(w); err != nil {
+			return nil, err
+		}
+		if err := f.awaitDetachedCommit(w); err != nil {
+			f.mutex.Unlock()
 			return nil, err
 		}
 		if f.successor == nil {

@@ -302,6 +302,7 @@ func (h *Handle) Release() {
 	v := f.volume
 	v.ReadMemory.Release(&h.Pass)
 	releaseRecord(v, h)
+	h.dropPartialAppend()
 	v.mutex.Lock()
 	f = h.File.Load()
 	needsCommit := f.isDirty.Load() && len(f.Handles) == 1

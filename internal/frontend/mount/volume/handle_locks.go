@@ -149,7 +149,9 @@ func (f *File) CommitWrites(w waiter, release filelock.Release) error {
 	}
 	defer f.mutex.Unlock()
 	if !f.IsUnlinked() && (release.Relation == filelock.HolderWriter || !f.sharesRewriteOfOther(release.ProcessID)) {
-		_ = f.commit(w)
+		if err := f.commit(w); err != nil && release.OnDrop != nil {
+			release.OnDrop(err)
+		}
 	}
 	return nil
 }

@@ -200,6 +200,7 @@ func restoreDescriptor(v *Volume, nodes *kernelcache.Table, record *descriptorRe
 	f := v.shareFile(newCommittedFile(v, at, &clientcore.Info{FileID: record.fileID}))
 	h := f.attachHandle(newHandle(record.openerThreadID, record.flags))
 	h.Pass.Restore(&record.pass, at.Key)
+	h.hasUnacknowledgedCommit.Store(record.mayHaveApplied.Load())
 	h.record, h.Node = record, restore(h)
 	if hasLocks {
 		h.LockedFileID.Store(record.locks.Locker.FileID)

@@ -27,13 +27,17 @@ type submission struct {
 	known fstree.Entry
 	// startedAt is a clock time.
 	startedAt time.Duration
+	// isDetachable says that the end of the waiter's context must not cancel the commit.
+	isDetachable bool
 	// ordering belongs to submitReplacement.
 	ordering openfile.Ordering
 }
 
 // submitWriteBuffer requires f.mutex.
-func submitWriteBuffer(w waiter, f *File) error {
+func submitWriteBuffer(w waiter, f *File, isOwner bool) error {
 	s := submission{volume: f.volume, file: f, buffer: f.WriteBuffer, waiter: w, startedAt: clock.Now()}
+	_, isRequest := w.(*request)
+	s.isDetachable = isRequest && !isOwner && f.isChangedInPlace()
 	if f.isPending() {
 		s.volume.mutex.Lock()
 		f.handleEvent(openfile.StartCommit)
@@ -146,15 +150,29 @@ func (s *submission) submitMutations(info clientcore.Info, transaction clientcor
 		return err
 	}
 	s.recordSubmission()
-	dropCount := v.getQueueDropCount()
-	result, err := v.Store.CommitFenced(s.waiter, transaction, s.buffer.Fence)
-	v.Store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: known.FileID})
-	s.recordOutcome(err)
-	if err != nil {
+	dropCount, fence := v.getQueueDropCount(), s.buffer.Fence
+	commit := func(w waiter) (clientcore.CommitResult, error) {
+		result, err := v.Store.CommitFenced(w, transaction, fence)
+		v.Store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: known.FileID})
+		return result, err
+	}
+	finish := func(result clientcore.CommitResult, err error) error {
+		s.recordOutcome(err)
+		if err == nil {
+			s.file.noteCommittedRanges(known.FileID, dropCount)
+			s.publishCommit(&known, info, result)
+		}
 		return err
 	}
-	s.file.noteCommittedRanges(known.FileID, dropCount)
-	isCreation := info.Version == 0
+	if s.isDetachable {
+		return s.file.commitDetached(s.waiter, commit, finish)
+	}
+	return finish(commit(s.waiter))
+}
+
+// publishCommit takes the state before the commit, and the info of submitMutations.
+func (s *submission) publishCommit(known *fstree.Entry, info clientcore.Info, result clientcore.CommitResult) {
+	v, isCreation := s.volume, info.Version == 0
 	info.Version = result.Version
 	isNewContent := info.Generation == 0 && (isCreation || s.buffer.IsReplacement())
 	if isNewContent {
@@ -177,7 +195,6 @@ func (s *submission) submitMutations(info clientcore.Info, transaction clientcor
 	if s.file.isPending() {
 		s.file.endPending()
 	}
-	return nil
 }
 
 // noteCommittedRewrite attributes the sizes that callers have seen of the write buffer of f to its commit.

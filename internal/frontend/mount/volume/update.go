@@ -66,6 +66,11 @@ func (f *File) updateThrough(r *request, handles []*Handle, edit fstree.Editor) 
 		return f.updateBesideRewrite(r, update, edit)
 	}
 	var truncated *fstree.Record
+	if len(handles) == 0 {
+		if err := f.commitChangesOfOthers(r, nil); err != nil {
+			return fstree.Entry{}, err
+		}
+	}
 	err = f.recordReplacedAccess(r, &update)
 	isTruncation := update.IsResize && update.Size == 0
 	if err == nil && isTruncation {

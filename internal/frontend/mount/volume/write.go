@@ -83,6 +83,11 @@ func locateWrite(r *request, f *File, input *fuse.WriteIn) (writePosition, error
 
 // applyWrite requires f.mutex.
 func (h *Handle) applyWrite(r *request, f *File, input *fuse.WriteIn, position writePosition, data []byte) error {
+	if input.Flags&unix.O_DSYNC != 0 {
+		if err := f.commitChangesOfOthers(r, h); err != nil {
+			return err
+		}
+	}
 	err := f.writeToBuffer(r, position, data)
 	if err != nil {
 		return err
@@ -191,6 +196,30 @@ func (f *File) commitIfLinked(r *request) error {
 	return f.commit(r)
 }
 
+// hasOnlyChangesOfOthers reports whether f has writes in place or appends, and none through own, which
+// may be nil, or through a descriptor of the thread's process. It does not need f.mutex.
+func (f *File) hasOnlyChangesOfOthers(threadID uint32, own *Handle) bool {
+	if !f.isDirty.Load() || f.isPending() || f.HasReplacement() || own != nil && own.hasBufferedChanges.Load() {
+		return false
+	}
+	f.volume.mutex.Lock()
+	writing := slices.DeleteFunc(slices.Clone(f.Handles), func(h *Handle) bool { return !h.hasBufferedChanges.Load() })
+	f.volume.mutex.Unlock()
+	return len(writing) > 0 && !slices.ContainsFunc(writing, func(h *Handle) bool { return callers.IsSameProcess(threadID, h.OpenerThreadID) })
+}
+
+// commitChangesOfOthers precedes a change that r commits at once, so that a failure of that drops nothing else. It requires f.mutex.
+func (f *File) commitChangesOfOthers(r *request, own *Handle) error {
+	if f.IsUnlinked() || !f.hasOnlyChangesOfOthers(r.Pid, own) {
+		return nil
+	}
+	if err := f.commitOrKeepInPlace(r); f.WriteBuffer != nil {
+		return err
+	}
+	// The writers report a loss.
+	return nil
+}
+
 // Sync commits the changes of all descriptors of the file.
 func (h *Handle) Sync(r *request) error {
 	var rewriteErr error
@@ -198,12 +227,18 @@ func (h *Handle) Sync(r *request) error {
 		rewriteErr = cmp.Or(rewriteErr, rewrite.syncRewrite(r))
 	}
 	f, err := h.File.Load().lock(r)
-	if err != nil {
+	if err != nil && h.File.Load().hasOnlyChangesOfOthers(r.Pid, h) {
+		return errors.Join(clientcore.ErrUnknownOutcome, err)
+	} else if err != nil {
 		return h.File.Load().abandonWriteBuffer(err)
 	}
 	defer f.mutex.Unlock()
 	if err := h.endShortAppend(r, f); err != nil {
 		return err
+	}
+	if err := f.commitChangesOfOthers(r, h); err != nil {
+		// The write-back goes on.
+		return errors.Join(clientcore.ErrUnknownOutcome, err)
 	}
 	if h.loss.Load() == nil {
 		err = f.commitIfLinked(r)
