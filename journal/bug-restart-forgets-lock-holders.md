@@ -8,7 +8,7 @@ sold the seat. The first process opened the seat map by its path and sold it too
 **Cause.** Lost locks were known only to the worker and to its supervisor's memory files. The holder outlives both.
 
 **Fix.** Each holder gets a slot in a file beside the control socket before its grant (`filelock/restart.go`, package `restartrecords`). The file is named by the mount
-point and the device number. The next mount of the path treats those locks as lost for as long as any process has the file open on the former device, which it finds in `/proc`.
+point and the device number. The next mount of the path treats those locks as lost for as long as any process has the file open or mapped on the former device, which it finds in `/proc`.
 The kernel keeps that device number until the last descriptor is closed, and a mount that gets the number later deletes the records of it. A caller that would be refused first
 checks the descriptors again, so the fence ends with the close and not a poll later.
 
@@ -19,7 +19,8 @@ Options that were rejected:
 
 A new file can join that of another creator at its first commit, while the kernel keeps the inode number of the open. The record has both numbers.
 
-**Cost.** Two `pwrite` calls to the page cache for each lock. After a restart with holders, scans of `/proc`. A process that has the file open on the dead mount
+**Cost.** Two `pwrite` calls to the page cache for each lock. After a restart, one scan of `/proc` when a holder has gone. A process that has the file open on the dead mount
 without a lock prolongs the fence, and an unlock cannot end it, because it gets `ENOTCONN`.
 
-**Tests.** `TestRestartedMountFencesHolderUntilItsClose`, `TestRestartedMountFencesHolderThatHasJoinedOtherCreator`.
+**Tests.** `TestRestartedMountFencesHolderUntilItsClose`, `TestRestartedMountFencesHolderThatHasJoinedOtherCreator`,
+`TestRestartedMountFencesHolderWithOnlyMapping`, and `TestRemountFencesLockHolder` of the CSI driver.

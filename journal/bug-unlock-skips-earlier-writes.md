@@ -10,6 +10,6 @@
 mount can take the lock, which costs nothing under a delegation. An open rewrite of an existing file with no write under the lock stays private: a program that
 writes a report between its database queries would otherwise publish half of it.
 
-**Cost.** One allocation for each write, and a look at `/proc` for each writing thread at most once a second. A handover forgets the writers of buffers that were written under no lock.
+**Cost.** One allocation for each write, and a look at `/proc` for each writing thread at most once a second. After a handover, the opener of a descriptor stands for the writer.
 
-**Test.** `TestNextHolderSeesWritesFromBeforeTheLock`.
+**Tests.** `TestNextHolderSeesWritesFromBeforeTheLock`, `TestNextHolderSeesNewFileFromBeforeHandover`.

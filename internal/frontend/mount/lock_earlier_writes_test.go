@@ -51,3 +51,18 @@ print("closed")'`))
 	require.Equal(t, "closed\n", resume())
 	b.expectContent("data", "new")
 }
+
+func TestNextHolderSeesNewFileFromBeforeHandover(t *testing.T) {
+	mounts := startSiteMounts(t, 2, "-supervise")
+	a, b := mounts[0], mounts[1]
+	a.write("lock", "")
+	resume := a.startJob(`exec python3 -uc '
+import fcntl, os
+os.write(os.open("new", os.O_WRONLY | os.O_CREAT), b"new")
+print(); input()
+fcntl.flock(lock := os.open("lock", os.O_RDWR), fcntl.LOCK_EX); fcntl.flock(lock, fcntl.LOCK_UN)
+print(); input()'`)
+	a.handOver()
+	require.Equal(t, "\n", resume())
+	b.expectContent("new", "new")
+}

@@ -104,3 +104,18 @@ func TestRestartedMountKeepsOutcomesOfViews(t *testing.T) {
 		m.expectNames(".txn", "")
 	})
 }
+
+func TestRestartedMountFencesHolderWithOnlyMapping(t *testing.T) {
+	forEachRestart(t, func(t *testing.T, m *restartableMount, restart func()) {
+		m.write("lock", "content")
+		holder := m.open("lock", unix.O_RDONLY)
+		check(t, flock(holder, unix.LOCK_EX))
+		mapping := must(unix.Mmap(int(holder.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE))
+		check(t, holder.Close())
+		restart()
+		err := os.Mkdir(m.getPath("d"), 0o755)
+		check(t, unix.Munmap(mapping))
+		expectErrno(t, "mkdir after a restart", err, unix.ENOLCK)
+		check(t, os.Mkdir(m.getPath("d"), 0o755))
+	})
+}

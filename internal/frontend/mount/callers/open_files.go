@@ -1,45 +1,65 @@
 package callers
 
 import (
-	"os"
-	"strconv"
+	"fmt"
+	"slices"
+	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// OpenFile is a descriptor of a thread, and the file that it referred to.
+// OpenFile is a descriptor or a mapping of a thread, and the file that it referred to.
 type OpenFile struct {
 	threadID            uint32
+	isMapping           bool
 	number              int32
 	deviceNumber, inode uint64
 }
 
-// IsOpen reports whether the descriptor still refers to the file. It sends no request to the file system.
+// IsOpen reports whether the descriptor or mapping still refers to the file. It sends no request to the file system.
 func (f OpenFile) IsOpen() bool {
+	if f.isMapping {
+		return slices.Contains(listMappedInodes(f.threadID, f.deviceNumber), f.inode)
+	}
 	stat, err := statDescriptor(f.threadID, f.number)
 	return err == nil && unix.Mkdev(stat.Dev_major, stat.Dev_minor) == f.deviceNumber && stat.Ino == f.inode
 }
 
-// FindOpenFiles returns, by inode number, one descriptor of each file on the device that a visible process has open. It ignores
-// those of O_PATH, which have no lock, and sends no request to any file system.
-func FindOpenFiles(deviceNumber uint64) (map[uint64]OpenFile, error) {
-	found := make(map[uint64]OpenFile)
-	// A descriptor can pass to a new process or number during one scan.
-	for range 2 {
-		entries, err := os.ReadDir("/proc")
+// OpenFiles has, by inode number, one descriptor or mapping of each file.
+type OpenFiles map[uint64]OpenFile
+
+// FindOpenFiles returns the files on the device that a visible process has open. It inspects likelyProcessIDs first, and stops once
+// isComplete returns true. It ignores descriptors of O_PATH, which have no lock, and sends no request to any file system.
+func FindOpenFiles(deviceNumber uint64, likelyProcessIDs []uint32, isComplete func(OpenFiles) bool) (OpenFiles, error) {
+	// A descriptor can pass to a new process during the scan, and a daemon forks twice.
+	const listingCount = 3
+	found, isInspected := make(OpenFiles), make(map[uint32]bool)
+	inspect := func(processID uint32) (isDone bool) {
+		previousCount := len(found)
+		addOpenFiles(found, processID, deviceNumber)
+		return len(found) > previousCount && isComplete(found)
+	}
+	if slices.ContainsFunc(slices.Compact(slices.Sorted(slices.Values(likelyProcessIDs))), inspect) {
+		return found, nil
+	}
+	for range listingCount {
+		processes, err := procfs.AllProcs()
 		if err != nil {
 			return nil, err
 		}
-		for _, entry := range entries {
-			if processID, err := strconv.ParseUint(entry.Name(), 10, 32); err == nil {
-				addOpenFiles(found, uint32(processID), deviceNumber)
+		for _, process := range processes {
+			processID := uint32(process.PID)
+			if !isInspected[processID] && inspect(processID) {
+				return found, nil
 			}
+			isInspected[processID] = true
 		}
 	}
 	return found, nil
 }
 
-func addOpenFiles(found map[uint64]OpenFile, processID uint32, deviceNumber uint64) {
+func addOpenFiles(found OpenFiles, processID uint32, deviceNumber uint64) {
 	threadID := processID
 	numbers, _ := listNumbers(threadID, "fd")
 	if len(numbers) == 0 {
@@ -52,13 +72,30 @@ func addOpenFiles(found map[uint64]OpenFile, processID uint32, deviceNumber uint
 			numbers, _ = listNumbers(threadID, "fd")
 		}
 	}
+	// A mapping keeps its open file description, and so its locks.
+	for _, inode := range listMappedInodes(threadID, deviceNumber) {
+		found[inode] = OpenFile{threadID: threadID, isMapping: true, deviceNumber: deviceNumber, inode: inode}
+	}
 	for _, number := range numbers {
 		stat, err := statDescriptor(threadID, number)
 		if err != nil || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != deviceNumber {
 			continue
 		}
 		if info, err := readDescriptorInfo(threadID, number); err == nil && info.GetNumber("flags", 8)&unix.O_PATH == 0 {
-			found[stat.Ino] = OpenFile{threadID, number, deviceNumber, stat.Ino}
+			found[stat.Ino] = OpenFile{threadID: threadID, number: number, deviceNumber: deviceNumber, inode: stat.Ino}
 		}
 	}
+}
+
+func listMappedInodes(threadID uint32, deviceNumber uint64) (inodes []uint64) {
+	mappings, _ := readFields(threadID, "maps")
+	deviceField := fmt.Sprintf(" %02x:%02x ", unix.Major(deviceNumber), unix.Minor(deviceNumber))
+	for line := range strings.Lines(string(mappings)) {
+		if _, rest, isOnDevice := strings.Cut(line, deviceField); isOnDevice {
+			var inode uint64
+			_, _ = fmt.Sscan(rest, &inode)
+			inodes = append(inodes, inode)
+		}
+	}
+	return inodes
 }

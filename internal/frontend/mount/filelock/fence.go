@@ -34,6 +34,9 @@ type Fence struct {
 	encodedGroups []*encodedGroup
 }
 
+// beforeEveryLock is the change.madeAt of a write while the mount had no lock.
+const beforeEveryLock time.Duration = -1
+
 type change struct {
 	process *process
 	// madeAt is a clock time.
@@ -49,12 +52,17 @@ func (m *Manager) GetFence(r *request) *Fence {
 		s = m.session.Load()
 	} else if !m.holders.hasLostLocks.Load() {
 		if r.Opcode == fusedevice.OpWrite {
-			return &Fence{manager: m, unlockedThreadID: r.Pid}
+			return m.GetUnlockedFence(r.Pid)
 		}
 		return nil
 	}
 	caller := m.processes.getProcess(r.Pid)
 	return &Fence{manager: m, session: s, isLost: m.isFenced(r), isAwaited: true, changes: map[uint32]change{caller.id: {caller, clock.Now()}}}
+}
+
+// GetUnlockedFence returns the fence of a write that the thread makes while the mount has no locks.
+func (m *Manager) GetUnlockedFence(threadID uint32) *Fence {
+	return &Fence{manager: m, unlockedThreadID: threadID}
 }
 
 // followSession returns the session that the commit depends on now.
@@ -130,7 +138,7 @@ func (f *Fence) addUnlockedWrite(threadID uint32) {
 	f.unlockedThreadID = threadID
 	caller := f.manager.processes.getProcess(threadID)
 	if _, isKnown := f.changes[caller.id]; !isKnown {
-		f.changes[caller.id] = change{caller, clock.Now()}
+		f.changes[caller.id] = change{caller, beforeEveryLock}
 	}
 }
 

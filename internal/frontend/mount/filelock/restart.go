@@ -98,6 +98,11 @@ type formerLock struct {
 	removeFence func()
 }
 
+// findDescriptor returns the zero value if found lacks the file.
+func (l *formerLock) findDescriptor(found callers.OpenFiles) callers.OpenFile {
+	return cmp.Or(found[l.FileID], found[l.OpenedInode])
+}
+
 type formerMount struct {
 	restartrecords.FormerMount
 	locks []*formerLock
@@ -150,12 +155,18 @@ func (f *formerMount) removeClosedLocks() {
 	if !slices.ContainsFunc(f.locks, func(lock *formerLock) bool { return !lock.descriptor.IsOpen() }) {
 		return
 	}
-	descriptors, err := callers.FindOpenFiles(f.DeviceNumber)
+	var processIDs []uint32
+	for _, lock := range f.locks {
+		processIDs = append(processIDs, lock.ProcessID, lock.OpenerProcessID)
+	}
+	descriptors, err := callers.FindOpenFiles(f.DeviceNumber, processIDs, func(found callers.OpenFiles) bool {
+		return !slices.ContainsFunc(f.locks, func(lock *formerLock) bool { return lock.findDescriptor(found) == callers.OpenFile{} })
+	})
 	if err != nil {
 		return
 	}
 	f.locks = slices.DeleteFunc(f.locks, func(lock *formerLock) bool {
-		lock.descriptor = cmp.Or(descriptors[lock.FileID], descriptors[lock.OpenedInode])
+		lock.descriptor = lock.findDescriptor(descriptors)
 		isClosed := lock.descriptor == callers.OpenFile{}
 		if isClosed {
 			lock.removeFence()

@@ -189,5 +189,9 @@ func finishDecodedFile(f *File, v *Volume, wasPending bool) {
 	}
 	if f.WriteBuffer != nil {
 		f.WriteBuffer.Fence.SetWriter(f)
+		for _, earlier := range f.writers {
+			// The format has no writes from before a lock. The opener stands for their thread.
+			f.WriteBuffer.Fence = f.WriteBuffer.Fence.Add(v.Store.Locks.GetUnlockedFence(earlier.handle.OpenerThreadID), f)
+		}
 	}
 }
