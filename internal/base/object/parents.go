@@ -30,17 +30,51 @@ func IterateMarkers(creations []Creation) iter.Seq2[string, *Creation] {
 	}
 }
 
-// AppendCreations appends the transaction's creations to creations, in order.
+// AppendCreations appends the transaction's creations to creations, in order. It omits a mutation that precedes
+// the deletion of both its key and its directory, because CreateParents follows all mutations and would undo the latter.
 func (t *Transaction) AppendCreations(creations []Creation) []Creation {
 	var previous string
+	var deletions deletionIndex
 	for index := range t.Mutations {
 		mutation := &t.Mutations[index]
 		directory := GetParent(mutation.Key)
-		if mutation.Kind.IsCreating() && directory != "" && directory != previous && !t.keepsDirectory(directory) {
+		if !mutation.Kind.IsCreating() || directory == "" || directory == previous || t.keepsDirectory(directory) {
+			continue
+		}
+		if t.IsLegacy || !deletions.isDeletedAfter(t, directory, index) || !deletions.isDeletedAfter(t, mutation.Key, index) {
 			creations, previous = append(creations, Creation{directory, mutation.Attributes.UID, mutation.Attributes.GID}), directory
 		}
 	}
 	return creations
+}
+
+// deletionIndex has the index in Mutations of each key's last Delete. Directories
+// and files are indexed separately and on demand, because most transactions need neither map.
+type deletionIndex struct {
+	directories, files deletionTable
+}
+
+type deletionTable struct {
+	isBuilt     bool
+	lastIndexes map[string]int
+}
+
+// isDeletedAfter reports whether a mutation of transaction after that at mutationIndex deletes key.
+func (d *deletionIndex) isDeletedAfter(transaction *Transaction, key string, mutationIndex int) bool {
+	table, isDirectory := &d.files, IsDirectory(key)
+	if isDirectory {
+		table = &d.directories
+	}
+	for index := 0; !table.isBuilt && index < len(transaction.Mutations); index++ {
+		if mutation := &transaction.Mutations[index]; mutation.Kind == Delete && IsDirectory(mutation.Key) == isDirectory {
+			if table.lastIndexes == nil {
+				table.lastIndexes = make(map[string]int)
+			}
+			table.lastIndexes[mutation.Key] = index
+		}
+	}
+	table.isBuilt = true
+	return table.lastIndexes[key] > mutationIndex
 }
 
 // keepsDirectory reports whether a small transaction is conditioned on directory and deletes no
