@@ -133,6 +133,14 @@ func (t *Tx) Commit(ctx context.Context) (result CommitResult, err error) {
 	return result, err
 }
 
+// Clone returns another attempt with the operations that t has so far, and without its advisory lock. It lets
+// a caller repeat a commit that has failed by a temporary condition. The result is only for Require, Apply and Commit.
+func (t *Tx) Clone() *Tx {
+	clone := &Tx{client: t.client, transaction: t.transaction, versions: t.versions, readConflict: t.readConflict, applyErr: t.applyErr}
+	clone.transaction.Conditions, clone.transaction.Mutations = slices.Clip(t.transaction.Conditions), slices.Clip(t.transaction.Mutations)
+	return clone
+}
+
 // Rollback abandons the attempt. It does nothing after Commit.
 func (t *Tx) Rollback() {
 	if !t.isFinished {

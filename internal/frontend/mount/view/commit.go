@@ -30,15 +30,7 @@ func (t *Transaction) commit(r *request) error {
 	}
 	if err == nil {
 		var result clientcore.CommitResult
-		locks, isSubmitted := t.volume.Store.Locks, false
-		result, err = locks.CommitFenced(r, locks.GetFence(r), transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
-			if isSubmitted {
-				// The client's transaction has ended with the condition on a session that has been replaced.
-				return clientcore.CommitResult{}, clientcore.ErrConflict
-			}
-			isSubmitted = true
-			return t.volume.Store.Client.CommitChange(r.GetContext(), transaction, t.submit)
-		})
+		result, err = t.commitBesideReservations(r, transaction)
 		t.volume.Store.Undecided.RecordCommit(err, targets...)
 		t.version, err = result.Version, t.volume.Store.ExplainRootConflict(r, err)
 	}
@@ -56,6 +48,32 @@ func (t *Transaction) commit(r *request) error {
 	}
 	t.finish(err)
 	return err
+}
+
+// commitFenced ends t.tx. If that fails by a condition of kind object.IfUnreserved, it also returns that condition.
+func (t *Transaction) commitFenced(
+	r *request, transaction clientcore.Transaction,
+) (result clientcore.CommitResult, unreserved *clientcore.Condition, err error) {
+	locks, isSubmitted, readCount := t.volume.Store.Locks, false, t.tx.GetConditionCount()
+	submit := func(ctx context.Context, transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+		result, err := t.submit(ctx, transaction)
+		if conflict, isConflict := errors.AsType[*clientcore.ConflictError](err); isConflict {
+			index := conflict.ConditionIndex - readCount
+			if index >= 0 && index < len(transaction.Conditions) && transaction.Conditions[index].Kind == object.IfUnreserved {
+				unreserved = &transaction.Conditions[index]
+			}
+		}
+		return result, err
+	}
+	result, err = locks.CommitFenced(r, locks.GetFence(r), transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
+		if isSubmitted {
+			// The client's transaction has ended with the condition on a session that has been replaced.
+			return clientcore.CommitResult{}, clientcore.ErrConflict
+		}
+		isSubmitted = true
+		return t.volume.Store.Client.CommitChange(r.GetContext(), transaction, submit)
+	})
+	return result, unreserved, err
 }
 
 // submit adds transaction to the reads of t.tx, and commits them.
@@ -97,6 +115,7 @@ func (t *Transaction) buildTransaction(r *request) (clientcore.Transaction, erro
 	}
 	var err error
 	transaction.Conditions, err = t.buildConditions(r)
+	transaction.Conditions = append(transaction.Conditions, t.requireUnreservedParents()...)
 	return transaction, err
 }
 
