@@ -3,6 +3,7 @@ package backend
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -18,6 +19,10 @@ const (
 	UnreservedAttemptCount  = 2
 	reservationTime         = 2 * time.Second
 	reservationPollInterval = 5 * time.Millisecond
+	// maxReservationsPerCommit keeps a commit, in which each costs about 18 Ki, below the cost from which a coordinator paces transactions.
+	maxReservationsPerCommit = 2000
+	// reservationTimePerObject extends the reservations of a subtree by the time that the later reservations and the move need.
+	reservationTimePerObject = 200 * time.Microsecond
 )
 
 // AwaitTarget orders the renames of several mounts onto one name. It returns
@@ -81,19 +86,22 @@ func (s *Store) RefreshEntry(r *request, found *fstree.Entry) error {
 func (s *Store) ReserveSubtree(r *request, key string) error {
 	for _, isDirectory := range []bool{true, false} {
 		objects, timestamp, err := s.ListSubtree(r, key)
-		var transaction clientcore.Transaction
+		if err != nil {
+			return err
+		}
+		timestamp = timestamp.Add(time.Duration(len(objects)) * reservationTimePerObject)
+		var reservations []clientcore.Mutation
 		for _, listed := range objects {
 			if fstree.IsDirectoryKey(listed.Key) == isDirectory {
-				transaction.Mutations = append(transaction.Mutations, NewReservation(listed.Key, timestamp))
+				reservations = append(reservations, NewReservation(listed.Key, timestamp))
 			}
 		}
-		if len(transaction.Mutations) > 0 {
-			_, err = s.CommitForCaller(r, transaction)
-		}
-		if errors.Is(err, clientcore.ErrNotFound) {
-			return clientcore.ErrConflict
-		} else if err != nil {
-			return err
+		for chunk := range slices.Chunk(reservations, maxReservationsPerCommit) {
+			if _, err := s.CommitForCaller(r, clientcore.Transaction{Mutations: chunk}); errors.Is(err, clientcore.ErrNotFound) {
+				return clientcore.ErrConflict
+			} else if err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -92,7 +92,9 @@ func (v *Volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Cont
 	} else if isContended {
 		err = v.Store.ReserveFile(r, source)
 	}
-	if err != nil {
+	if errors.Is(err, clientcore.ErrTooLarge) {
+		return unix.EXDEV
+	} else if err != nil {
 		return err
 	}
 	moved := fstree.Address{Key: target.Key, FileID: source.FileID, Ancestors: target.Ancestors}
