@@ -37,7 +37,7 @@ func (t *Transaction) commitBesideReservations(r *request, transaction clientcor
 		if unreserved != nil {
 			var isReserved bool
 			if isReserved, commitErr = t.pollReservation(r, unreserved); commitErr != nil {
-				return nil
+				return nil //nolint:nilerr // This conflict is final, and commitErr carries it.
 			} else if isReserved {
 				return clientcore.ErrConflict
 			}
