@@ -6,4 +6,4 @@
 - **Rejected.** The submission entries of a ring can be read from the process's memory, but a slot may be reused while its operation runs.
 - **Test.** `TestAppendFlagOnNewFileKeepsRecordsOfOtherCreator`, `TestAsynchronousAppendFlagOverwritesNothing`, `TestBufferedAsynchronousAppendFlagOverwritesNothing`.
 - **Cost.** One inspection for each write to a file that was created without `O_TRUNC`. Asynchronous positional writes that extend a file get `ESTALE` if another site changes its size at the same time.
-- **Remains.** After a crash of the worker the cached size is unknown until the next `fstat`, and the first such write has no condition.
+- **After a crash** of the worker the mount does not know the cached size. Until it does, it reads that from the caller's descriptors with `AT_STATX_DONT_SYNC` (`TestAsynchronousAppendFlagAfterWorkerCrashOverwritesNothing`). If the process has none, as with registered files, each such write inside the file gets `ESTALE` until an `fstat`.

@@ -30,8 +30,8 @@ func (fs *fileServer) writeAndNoteSize(r *request) error {
 		return err
 	}
 	cachedSize := fs.nodes.GetSize(open.Node)
-	if cachedSize == int64(input.Offset) {
-		r.CallState = volume.WriteAtCachedSize{}
+	if cachedSize == int64(input.Offset) || cachedSize < 0 {
+		r.CallState = volume.WriteAtCachedSize{IsUnknown: cachedSize < 0}
 	}
 	err = fs.writeFile(r)
 	if failed := getFailedExtension(r); err != nil && int64(input.Offset)+int64(input.Size) > cachedSize {

@@ -18,7 +18,10 @@ import (
 // and whether it has split the call, which it does after 256 pages or buffers.
 
 // WriteAtCachedSize is the CallState of a WRITE request whose offset is the kernel's cached size.
-type WriteAtCachedSize struct{}
+type WriteAtCachedSize struct {
+	// IsUnknown says that the offset only may be that size, which a crashed worker knew.
+	IsUnknown bool
+}
 
 // writePosition is where a request writes.
 type writePosition struct {
@@ -31,7 +34,7 @@ type writePosition struct {
 }
 
 // inspectWrite finds the position of r from its caller's system call.
-func inspectWrite(r *request, input *fuse.WriteIn) (position writePosition, _ error) {
+func inspectWrite(r *request, f *File, input *fuse.WriteIn) (position writePosition, _ error) {
 	call, err := callers.Inspect(r)
 	if err != nil {
 		return position, err
@@ -39,8 +42,15 @@ func inspectWrite(r *request, input *fuse.WriteIn) (position writePosition, _ er
 	write, _ := call.GetWrite()
 	switch {
 	case !write.IsAppend(input.Flags):
-		_, isAtCachedSize := r.CallState.(WriteAtCachedSize)
-		return writePosition{offset: int64(input.Offset), mayAppend: isAtCachedSize && call.IsAsynchronous()}, nil
+		cached, isAtCachedSize := r.CallState.(WriteAtCachedSize)
+		position = writePosition{offset: int64(input.Offset), mayAppend: isAtCachedSize && call.IsAsynchronous()}
+		if position.mayAppend && cached.IsUnknown {
+			// The search takes time in proportion to the process's descriptors.
+			r.GetContext()
+			_, fileID := f.GetLocation()
+			position.mayAppend = callers.MayHaveCachedSize(r.Pid, fileID, position.offset)
+		}
+		return position, nil
 	case call.IsAsynchronous() && int(input.Size) > fusedevice.MaxTransferSize-os.Getpagesize():
 		// Nothing tells whether more requests of the call follow, so other appends could land between them.
 		return position, unix.EMSGSIZE

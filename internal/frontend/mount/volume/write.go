@@ -74,7 +74,7 @@ func locateWrite(r *request, f *File, input *fuse.WriteIn) (writePosition, error
 	isPrivate := f.WriteBuffer != nil && f.WriteBuffer.IsReplacement() && (f.isPending() || !isAppend)
 	switch {
 	case !isPrivate || offset != f.WriteBuffer.Size || isAppend && input.Flags&unix.O_DSYNC != 0:
-		return inspectWrite(r, input)
+		return inspectWrite(r, f, input)
 	case isAppend:
 		return writePosition{offset: appendOffset}, nil
 	}
