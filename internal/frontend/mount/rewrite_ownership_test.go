@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // startRewrite returns once another process has opened name with the Python statements opening, and written "first;"
@@ -203,4 +205,31 @@ func TestLockOfOtherProcessCommitsNoPartOfRewrite(t *testing.T) {
 	b.expectContent("f", "old")
 	finish()
 	b.expectContent("f", "first;second;")
+}
+
+func TestPassOnLocalRewriteContinuesInNoOtherContent(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("f", "the old content")
+	finish := a.startRewrite("f", openAndTruncate)
+	continuing, outdated := a.open("f", unix.O_RDONLY), a.open("f", unix.O_RDONLY)
+	start := must(readAt(continuing, 0, 3))
+	expectRead(t, outdated, 0, 3, start)
+	expectedfailure.Run(t, "Other processes on the mount read a rewrite that began with ftruncate", func(t require.TestingT) {
+		require.Equal(t, "the", start)
+	})
+	finish()
+	expectRead(t, continuing, 3, 3, "st;")
+	b.write("f", "another content")
+	expectErrno(t, "read after another rewrite", getError(readAt(outdated, 3, 3)), unix.ESTALE)
+	expectRead(t, outdated, 0, 7, "another")
+}
+
+func TestExclusiveRenameOfNewFileCommitsNoPartOfIt(t *testing.T) {
+	a, b, _ := startMounts(t)
+	finish := a.startRewrite("f", openWithTruncation)
+	check(t, unix.Renameat2(unix.AT_FDCWD, a.getPath("f"), unix.AT_FDCWD, a.getPath("moved"), unix.RENAME_NOREPLACE))
+	content, _ := os.ReadFile(b.getPath("moved"))
+	expectedfailure.Run(t, "A rename by another process publishes a part of a new file", func(t require.TestingT) { require.Empty(t, content) })
+	finish()
+	b.expectContent("moved", "first;second;")
 }

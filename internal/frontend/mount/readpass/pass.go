@@ -112,8 +112,10 @@ func (c *cursor) advance(version *clientcore.Object, offset, length int64) {
 type Pass struct {
 	mutex sync.Mutex
 	cursor
-	sizes     shownSizes
-	transfers transferState
+	// replacement takes the place of cursor while the pass is on uncommitted content.
+	replacement replacementCursor
+	sizes       shownSizes
+	transfers   transferState
 	// threadReads is indexed by thread ID.
 	threadReads map[uint32]threadRead
 	// lostCallVersion is Record.oldestCallVersion of a worker that has crashed, or zero. It never changes.
@@ -153,7 +155,7 @@ func (p *Pass) End() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.end, p.isActive, p.hasFoundEnd = 0, false, false
-	p.hasRead, p.hasWritten, p.transfers = true, true, transferState{}
+	p.hasRead, p.hasWritten, p.transfers, p.replacement = true, true, transferState{}, replacementCursor{}
 	p.sizes.clear()
 }
 

@@ -55,6 +55,8 @@ type Read struct {
 	transfer *transferRead
 	// isCurrent says that Choose has returned the current version.
 	isCurrent bool
+	// isFromReplacement says that the request may be served from Pass.replacement.
+	isFromReplacement bool
 }
 
 // Begin follows the arrival of the request. It returns ESTALE if the pass has been refused at r.End.
@@ -96,8 +98,11 @@ func (r *Read) Choose(current *clientcore.Object) (*clientcore.Object, error) {
 	}
 	p := r.pass
 	p.mutex.Lock()
-	position := p.cursor
+	position, replacement := p.cursor, p.replacement
 	p.mutex.Unlock()
+	if !r.IsPageRead && replacement.isContinuedAt(r.Start) && replacement.content != GetContentID(&current.Info) {
+		return nil, unix.ESTALE
+	}
 	hasGrant := r.followsGrant(&position, current, r.Start)
 	callEnd := r.findCallEnd(current)
 	p.mutex.Lock()
@@ -184,9 +189,16 @@ func (p *Pass) checkEnd(version *clientcore.Object, start int64, ends ...int64) 
 
 // ChooseBesideReplacement precedes a read that may see an uncommitted replacement of base. It returns
 // true if the read continues a pass, and so needs committed content.
-func (r *Read) ChooseBesideReplacement(base *clientcore.Object, isReplacement bool) (isContinued bool, _ error) {
-	p := r.pass
+func (r *Read) ChooseBesideReplacement(base *clientcore.Object, replacement Replacement) (isContinued bool, _ error) {
+	p, isReplacement := r.pass, replacement.Buffer != nil
 	p.mutex.Lock()
+	if isReplacement && !r.IsPageRead && r.transfer == nil {
+		if p.replacement.isContinuedAt(r.Start) && p.replacement.source != replacement {
+			p.mutex.Unlock()
+			return false, unix.ESTALE
+		}
+		p.replacement.source, p.replacement.content, r.isFromReplacement = replacement, ContentID{}, true
+	}
 	lastReadAt := p.lastReadAt
 	isContinued = isReplacement && p.isActive && r.Start == p.end
 	if !isContinued {
@@ -219,6 +231,10 @@ func (r *Read) Finish(source Source, length int64) {
 		p.record.crashCount = 0
 	}
 	switch {
+	case source.Version == nil && r.isFromReplacement && length > 0:
+		p.replacement.end = r.Start + length
+	case source.Version == nil && r.isFromReplacement:
+		p.replacement.end = 0
 	case source.Version == nil || r.IsPageRead || r.isFromRestoredCall(source):
 	case r.transfer != nil:
 		p.finishTransfer(r.transfer, source, length)
@@ -228,6 +244,7 @@ func (r *Read) Finish(source Source, length int64) {
 		}
 		p.transfers.hidden.noteRead(&p.cursor, source.Version, r.Start, length)
 		p.advance(source.Version, r.Start, length)
+		p.replacement = replacementCursor{}
 		p.hasRead, p.isFromBuffer, p.lastThreadID = true, source.Buffer != nil, r.Caller.GetThreadID()
 		p.hasFoundEnd = length == 0 && r.isCurrent
 	}

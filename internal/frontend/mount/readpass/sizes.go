@@ -183,6 +183,9 @@ func (p *Pass) NoteCommit(buffer any, committed *clientcore.Info) {
 			shown.content, shown.buffer = GetContentID(committed), nil
 		}
 	}
+	if p.replacement.source.Buffer == buffer {
+		p.replacement.content = GetContentID(committed)
+	}
 }
 
 // DropUnmappedVersion follows the discovery that version has been replaced, and that no mapping of the file

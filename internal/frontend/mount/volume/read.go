@@ -219,7 +219,11 @@ func (h *Handle) readFromBuffer(r *request, f *File, read *readpass.Read, choose
 		source.Buffer = f.WriteBuffer
 	} else if !f.isPending() {
 		// A descriptor that has not written is not torn by a local ftruncate to zero.
-		isContinued, err := read.ChooseBesideReplacement(base.GetObject(), f.WriteBuffer.IsReplacement())
+		var replacement readpass.Replacement
+		if d := f.WriteBuffer; d.IsReplacement() {
+			replacement = readpass.Replacement{Buffer: d, TruncatedAt: d.Rewrite.GetTruncationTime()}
+		}
+		isContinued, err := read.ChooseBesideReplacement(base.GetObject(), replacement)
 		if isContinued || err != nil {
 			return false, err
 		}
