@@ -117,3 +117,15 @@ func TestRewriteAfterFtruncateFailsIfTheOldTTLEndsBeforeItsCommit(t *testing.T) 
 	writeAt(t, later, 0, "carl")
 	check(t, later.Close())
 }
+
+func TestReaderAtEndDoesNotContinueInRewriteOfWriteBehind(t *testing.T) {
+	f := startWriteBehind(t)
+	f.queued.write("f", "AAAA")
+	check(t, f.queued.syncPath("f"))
+	reader := f.other.open("f", unix.O_RDONLY)
+	expectRead(t, reader, 0, 100, "AAAA")
+	expectRead(t, reader, 4, 100, "")
+	f.queued.write("f", strings.Repeat("B", 8))
+	check(t, f.queued.syncPath("f"))
+	expectErrno(t, "read at the former end", getError(readAt(reader, 4, 100)), unix.ESTALE)
+}

@@ -140,7 +140,7 @@ func (p *Pass) followsLog(current *clientcore.Object, offset int64) bool {
 		return false
 	}
 	history, _ := current.GetContentHistory()
-	return history.ChangeVersion != current.Generation
+	return !current.IsPutVersion(history.ChangeVersion)
 }
 
 // findCallEnd returns the end of the system call if a later request of it may be refused, and otherwise r.End.
