@@ -19,8 +19,12 @@ Options that were rejected:
 
 A new file can join that of another creator at its first commit, while the kernel keeps the inode number of the open. The record has both numbers.
 
-**Cost.** Two `pwrite` calls to the page cache for each lock. After a restart, one scan of `/proc` when a holder has gone. A process that has the file open on the dead mount
-without a lock prolongs the fence, and an unlock cannot end it, because it gets `ENOTCONN`.
+A model acting as tester found two gaps in the first version. A mount that was detached but still running granted locks after its successor had read the records, so a grant now checks
+after its write that no other mount has the path (`TestReplacedMountGrantsNoLockAndKeepsItsSuccessor`). And an idle SQLite connection kept the fence of a reader that had exited, so for a lock
+of a process only that process counts (`TestOtherProcessKeepsNoFenceOfProcessLock`).
+
+**Cost.** Two `pwrite` calls to the page cache and one `statx` for each lock, and a read of `/proc` for each lock of an open file description, or once a second for those of a thread. After a restart, one scan of `/proc` when a holder has gone. A process that has the file open on the dead mount
+without a lock prolongs the fence of a `flock`, and an unlock cannot end it, because it gets `ENOTCONN`.
 
 **Tests.** `TestRestartedMountFencesHolderUntilItsClose`, `TestRestartedMountFencesHolderThatHasJoinedOtherCreator`,
 `TestRestartedMountFencesHolderWithOnlyMapping`, and `TestRemountFencesLockHolder` of the CSI driver.

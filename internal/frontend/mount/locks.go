@@ -17,8 +17,9 @@ func (fs *fileServer) newLockManager() *filelock.Manager {
 		Context: v.Store.Context, Client: v.Store.Client.Client, Timeout: v.Store.Timeout,
 		AccessPrefix: v.Store.AccessPrefix, Commit: v.Store.Commit, RunInBackground: v.Store.RunInBackground,
 		WaitForReleases: fs.waitForReleases, ReportLostLock: v.ReportLostLock,
+		IsReplaced: func() bool { return fusedevice.IsReplaced(fs.mountPoint, fs.deviceNumber) },
 		ReportUnrecordedLock: func(err error) {
-			v.Store.Logger.Warn("refused a lock that cannot be recorded for the next mount; set --control-socket", "error", err)
+			v.Store.Logger.Warn("refused a lock that cannot be recorded for the next mount of the path", "error", err)
 		},
 	})
 }

@@ -120,7 +120,7 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 		return errors.Join(err, fusedevice.Unmount(directory))
 	}
 	onMounted()
-	return m.wait(ctx, func() error { return fusedevice.Unmount(directory) })
+	return m.wait(ctx, func() error { return fusedevice.UnmountDevice(directory, connection.DeviceNumber) })
 }
 
 func resolveScope(ctx context.Context, config *Config) (supervisor.Scope, error) {

@@ -33,10 +33,14 @@ func forEachRestart(t *testing.T, run func(t *testing.T, m *restartableMount, re
 }
 
 func (m *restartableMount) restart(signal unix.Signal) {
-	command := exec.Command("/proc/self/exe", append(append([]string{mountArgument, "-config", m.configPath}, m.flags...), m.directory)...)
-	command.Stderr, command.SysProcAttr = os.Stderr, &unix.SysProcAttr{Pdeathsig: unix.SIGTERM}
 	check(m.t, m.process.Signal(signal))
 	m.waitForExit()
+	m.startSuccessor()
+}
+
+func (m *restartableMount) startSuccessor() {
+	command := exec.Command("/proc/self/exe", append(append([]string{mountArgument, "-config", m.configPath}, m.flags...), m.directory)...)
+	command.Stderr, command.SysProcAttr = os.Stderr, &unix.SysProcAttr{Pdeathsig: unix.SIGTERM}
 	output := must(command.StdoutPipe())
 	check(m.t, command.Start())
 	m.t.Cleanup(func() { _, _ = command.Process.Signal(unix.SIGTERM), command.Wait() })
@@ -117,5 +121,37 @@ func TestRestartedMountFencesHolderWithOnlyMapping(t *testing.T) {
 		check(t, unix.Munmap(mapping))
 		expectErrno(t, "mkdir after a restart", err, unix.ENOLCK)
 		check(t, os.Mkdir(m.getPath("d"), 0o755))
+	})
+}
+
+func TestOtherProcessKeepsNoFenceOfProcessLock(t *testing.T) {
+	forEachRestart(t, func(t *testing.T, m *restartableMount, restart func()) {
+		m.write("lock", "")
+		m.open("lock", unix.O_RDWR)
+		resume := m.startJob(`exec python3 -uc '
+import fcntl, os
+fcntl.lockf(lock := os.open("lock", os.O_RDWR), fcntl.LOCK_SH)
+print(); input()
+os.closerange(lock, lock + 1); print(); input()'`)
+		restart()
+		expectErrno(t, "mkdir after a restart", os.Mkdir(m.getPath("d"), 0o755), unix.ENOLCK)
+		require.Equal(t, "\n", resume())
+		check(t, os.Mkdir(m.getPath("d"), 0o755))
+	})
+}
+
+func TestReplacedMountGrantsNoLockAndKeepsItsSuccessor(t *testing.T) {
+	skipWithoutRoot(t)
+	forEachRestart(t, func(t *testing.T, m *restartableMount, _ func()) {
+		m.write("lock", "content")
+		opened, detached := m.open("lock", unix.O_RDWR), *m.testMount
+		check(t, unix.Unmount(m.directory, unix.MNT_DETACH))
+		check(t, flock(opened, unix.LOCK_EX))
+		check(t, flock(opened, unix.LOCK_UN))
+		m.startSuccessor()
+		expectErrno(t, "lock on the detached mount", flock(opened, unix.LOCK_EX), unix.ENOLCK)
+		check(t, detached.process.Signal(unix.SIGTERM))
+		require.Zero(t, detached.waitForExit())
+		m.expectContent("lock", "content")
 	})
 }

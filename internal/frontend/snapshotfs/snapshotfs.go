@@ -49,6 +49,7 @@ func Run(ctx context.Context, config mount.Config, snapshot *clientcore.Snapshot
 	if err != nil {
 		return fmt.Errorf("mount %s: %w", directory, err)
 	}
+	deviceNumber := fusedevice.GetDeviceNumber(directory)
 	onMounted()
 
 	pollCtx, cancel := context.WithCancel(ctx)
@@ -67,7 +68,7 @@ func Run(ctx context.Context, config mount.Config, snapshot *clientcore.Snapshot
 	// Open files outlast the unmount, and nothing would drop their pages after a deletion.
 	fs.refusal.Store(int32(unix.ENOTCONN))
 	fs.dropKernelCaches(server)
-	return fusedevice.Unmount(directory)
+	return fusedevice.UnmountDevice(directory, deviceNumber)
 }
 
 func startServer(fs *fileSystem, directory string) (*fuse.Server, error) {

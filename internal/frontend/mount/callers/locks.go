@@ -24,15 +24,15 @@ func newDescriptor(processID uint32, number int32, info Fields) Descriptor {
 	return Descriptor{processID, number, info.GetNumber("mnt_id", 10), info.GetNumber("ino", 10)}
 }
 
-// takesProcessLock reports whether the call's lock belongs to the process, and not to an open file description.
-func (c *Call) takesProcessLock() bool {
+// TakesProcessLock reports whether the call's lock belongs to the process, and not to an open file description.
+func (c *Call) TakesProcessLock() bool {
 	return c.number == unix.SYS_FCNTL && (c.arguments[1] == unix.F_SETLK || c.arguments[1] == unix.F_SETLKW)
 }
 
 // FindReadOnlyDescriptors returns the read-only descriptors whose close frees the lock that the
 // call takes. There are none unless that lock belongs to the process.
 func (c *Call) FindReadOnlyDescriptors(processID uint32, viewsName string) (found []Descriptor, _ error) {
-	if !c.takesProcessLock() {
+	if !c.TakesProcessLock() {
 		return nil, nil
 	}
 	// The search takes time in proportion to the process's descriptors.

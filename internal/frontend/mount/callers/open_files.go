@@ -59,6 +59,13 @@ func FindOpenFiles(deviceNumber uint64, likelyProcessIDs []uint32, isComplete fu
 	return found, nil
 }
 
+// ListOpenFiles is FindOpenFiles for one process.
+func ListOpenFiles(processID uint32, deviceNumber uint64) OpenFiles {
+	found := make(OpenFiles)
+	addOpenFiles(found, processID, deviceNumber)
+	return found
+}
+
 func addOpenFiles(found OpenFiles, processID uint32, deviceNumber uint64) {
 	threadID := processID
 	numbers, _ := listNumbers(threadID, "fd")

@@ -48,6 +48,7 @@ func (m *Manager) Lock(r *request, fileID uint64, descriptor Descriptor) (err er
 	requested := getLockRange(input)
 	requested.holder = &lockHolder{descriptor: descriptor, Locker: m.NewLocker(fileID, r.Pid, descriptor.GetOpenerThreadID())}
 	requested.holder.OpenedInode = descriptor.GetOpenedInode()
+	requested.holder.IsProcessLock = !requested.isFlock && m.processes.getProcess(r.Pid).isLockOwner(r, requested.owner)
 	isBlocking := r.Opcode == fusedevice.OpSetLockWait
 	// The kernel may not report the close of a read-only descriptor before it returns.
 	requested.isClosing = !requested.isFlock && descriptor.IsReadOnly()

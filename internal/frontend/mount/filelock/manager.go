@@ -384,6 +384,9 @@ func (f *lockedFile) getHeldSince(requested *lockRange) time.Duration {
 func (m *Manager) grantLock(w waiter, f *lockedFile, tables *tableSet, turn *tableTurn, requested *lockRange, locks []lockRange) error {
 	releaseRecord, err := m.recordLocker(requested.holder.Locker)
 	defer releaseRecord()
+	if err == nil && m.volume.IsReplaced() {
+		err = errReplaced
+	}
 	if err != nil {
 		m.volume.ReportUnrecordedLock(err)
 		return unix.ENOLCK

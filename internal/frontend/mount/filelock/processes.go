@@ -3,6 +3,7 @@ package filelock
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -32,6 +33,8 @@ type process struct {
 	// detachedAt is the clock time at which the last process of lineage started whose parent is in another session.
 	// That may be an orphan, whose first ancestors lineage lacks.
 	detachedAt time.Duration
+	// lockOwner is the kernel's ID for the process as the owner of fcntl locks, or zero.
+	lockOwner atomic.Uint64
 }
 
 type processCache struct {
@@ -86,6 +89,8 @@ type Locker struct {
 	// GroupID and CgroupHash are those of ProcessID.
 	GroupID    int
 	CgroupHash uint64
+	// IsProcessLock says that the lock belongs to ProcessID, and not to an open file description that others can inherit.
+	IsProcessLock bool
 }
 
 // NewLocker describes a lock that the thread has taken on fileID.
@@ -95,6 +100,17 @@ func (m *Manager) NewLocker(fileID uint64, threadID, openerThreadID uint32) Lock
 		FileID: fileID, ProcessID: p.id, OpenerProcessID: m.processes.getProcess(openerThreadID).id,
 		GroupID: p.groupID, CgroupHash: p.getCgroupHash(),
 	}
+}
+
+// isLockOwner reports whether owner, that of the fcntl request r of p, is known to be p and not an open file description.
+func (p *process) isLockOwner(r *request, owner uint64) bool {
+	if p.lockOwner.Load() != owner {
+		if call, err := callers.Inspect(r); err != nil || !call.TakesProcessLock() {
+			return false
+		}
+		p.lockOwner.Store(owner)
+	}
+	return p.id != 0
 }
 
 // descendsFrom reports whether p is the locker or the opener, or a descendant of one.

@@ -100,8 +100,11 @@ func recordLocks(previous, locks []lockRange) {
 		if held.isClosing || held.sessionID != record.sessionID || held.holder.session.end.Load() != nil {
 			record.sessionID = 0
 		}
+		locker := held.holder.Locker
+		// One Locker stands for all locks of the descriptor.
+		locker.IsProcessLock = locker.IsProcessLock && (record.RangeCount == 0 || record.Locker == locker)
 		record.addRange(held)
-		record.Locker = held.holder.Locker
+		record.Locker = locker
 		records[held.holder.descriptor] = record
 	}
 	for descriptor, record := range records {

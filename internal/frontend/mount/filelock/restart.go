@@ -3,6 +3,7 @@ package filelock
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -16,7 +17,8 @@ import (
 )
 
 // The locks of a mount end with it, but their holders reach the next mount by the same path. So each holder has a record
-// from before its grant, and the next mount treats the lock as lost while any process has its file open on the former device.
+// from before its grant, and the next mount treats the lock as lost while a process that may have it
+// has its file open on the former device.
 
 const (
 	lockerFormatVersion = 1
@@ -25,12 +27,15 @@ const (
 	formerLockCheckInterval = time.Second
 )
 
+var errReplaced = errors.New("another mount has taken the path of this one")
+
 // Code implements codec.Message.
 func (l *Locker) Code(c *codec.Coder) {
 	codec.FormatVersion(c, "lock holder", lockerFormatVersion)
 	codec.Each(c, codec.Fixed64, &l.FileID, &l.OpenedInode, &l.CgroupHash)
 	codec.Each(c, codec.Uint, &l.ProcessID, &l.OpenerProcessID)
 	codec.Int(c, &l.GroupID)
+	codec.Bool(c, &l.IsProcessLock)
 }
 
 // lockerRecords has one slot for each Locker that holds a lock or is being granted one. Manager.mutex guards it.
@@ -94,13 +99,22 @@ func (m *Manager) HasRestartRecords() bool {
 type formerLock struct {
 	Locker
 	// descriptor is the latest that was found of the file.
-	descriptor  callers.OpenFile
+	descriptor callers.OpenFile
+	// removeFence is nil once it has been called.
 	removeFence func()
 }
 
 // findDescriptor returns the zero value if found lacks the file.
 func (l *formerLock) findDescriptor(found callers.OpenFiles) callers.OpenFile {
 	return cmp.Or(found[l.FileID], found[l.OpenedInode])
+}
+
+// setDescriptor ends the fence if found lacks the file.
+func (l *formerLock) setDescriptor(found callers.OpenFiles) {
+	if l.descriptor = l.findDescriptor(found); l.descriptor == (callers.OpenFile{}) {
+		l.removeFence()
+		l.removeFence = nil
+	}
 }
 
 type formerMount struct {
@@ -152,27 +166,32 @@ func (f *formerMounts) removeClosedLocks() (hasLocks bool) {
 }
 
 func (f *formerMount) removeClosedLocks() {
-	if !slices.ContainsFunc(f.locks, func(lock *formerLock) bool { return !lock.descriptor.IsOpen() }) {
-		return
-	}
 	var processIDs []uint32
+	var inheritable []*formerLock
+	processFiles := make(map[uint32]callers.OpenFiles)
 	for _, lock := range f.locks {
-		processIDs = append(processIDs, lock.ProcessID, lock.OpenerProcessID)
-	}
-	descriptors, err := callers.FindOpenFiles(f.DeviceNumber, processIDs, func(found callers.OpenFiles) bool {
-		return !slices.ContainsFunc(f.locks, func(lock *formerLock) bool { return lock.findDescriptor(found) == callers.OpenFile{} })
-	})
-	if err != nil {
-		return
-	}
-	f.locks = slices.DeleteFunc(f.locks, func(lock *formerLock) bool {
-		lock.descriptor = lock.findDescriptor(descriptors)
-		isClosed := lock.descriptor == callers.OpenFile{}
-		if isClosed {
-			lock.removeFence()
+		switch {
+		case lock.descriptor.IsOpen():
+		case lock.IsProcessLock:
+			if processFiles[lock.ProcessID] == nil {
+				processFiles[lock.ProcessID] = callers.ListOpenFiles(lock.ProcessID, f.DeviceNumber)
+			}
+			lock.setDescriptor(processFiles[lock.ProcessID])
+		default:
+			inheritable, processIDs = append(inheritable, lock), append(processIDs, lock.ProcessID, lock.OpenerProcessID)
 		}
-		return isClosed
-	})
+	}
+	if len(inheritable) > 0 {
+		found, err := callers.FindOpenFiles(f.DeviceNumber, processIDs, func(found callers.OpenFiles) bool {
+			return !slices.ContainsFunc(inheritable, func(lock *formerLock) bool { return lock.findDescriptor(found) == callers.OpenFile{} })
+		})
+		for _, lock := range inheritable {
+			if err == nil {
+				lock.setDescriptor(found)
+			}
+		}
+	}
+	f.locks = slices.DeleteFunc(f.locks, func(lock *formerLock) bool { return lock.removeFence == nil })
 }
 
 // waitForCloses returns once the closes before the call have ended their fences, or ctx has ended. A

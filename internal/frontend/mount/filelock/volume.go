@@ -31,6 +31,8 @@ type Volume struct {
 	WaitForReleases func(waiter) error
 	// ReportLostLock must not block or call the Manager.
 	ReportLostLock func(Locker)
+	// IsReplaced reports whether a later mount has the path. That has read the records of this one, or is about to.
+	IsReplaced func() bool
 	// ReportUnrecordedLock gets the cause for which a lock is refused that the next mount would not find.
 	ReportUnrecordedLock func(error)
 }

@@ -12,9 +12,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -78,12 +80,12 @@ func Mount(directory string, isReadOnly bool) (*Connection, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("initialize mount %s: %w", directory, err), Unmount(directory))
 	}
-	connection.DeviceNumber = getDeviceNumber(directory)
+	connection.DeviceNumber = GetDeviceNumber(directory)
 	return connection, nil
 }
 
-// getDeviceNumber sends no request to the mount. It returns zero after an unmount.
-func getDeviceNumber(mountPoint string) uint64 {
+// GetDeviceNumber sends no request to the mount. It returns zero after an unmount.
+func GetDeviceNumber(mountPoint string) uint64 {
 	var stat unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, mountPoint, unix.AT_STATX_DONT_SYNC, 0, &stat)
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor)
@@ -180,6 +182,26 @@ func Unmount(directory string) error {
 		return fmt.Errorf("unmount %s: %w", directory, err)
 	}
 	return nil
+}
+
+// UnmountDevice is Unmount, unless the mount with deviceNumber has been detached or covered. The path may then belong to another mount.
+func UnmountDevice(directory string, deviceNumber uint64) error {
+	if current := GetDeviceNumber(directory); current != 0 && current != deviceNumber {
+		return nil
+	}
+	return Unmount(directory)
+}
+
+// IsReplaced reports whether directory leads to another mount of this program than that with deviceNumber. It sends no request to either.
+func IsReplaced(directory string, deviceNumber uint64) bool {
+	current := GetDeviceNumber(directory)
+	if current == 0 || current == deviceNumber {
+		return false
+	}
+	mounts, _ := mountinfo.GetMounts(mountinfo.FSTypeFilter("fuse.tierstore"))
+	return slices.ContainsFunc(mounts, func(mount *mountinfo.Info) bool {
+		return unix.Mkdev(uint32(mount.Major), uint32(mount.Minor)) == current
+	})
 }
 
 // IsMountPoint sends no request to a mount process, so it never blocks.

@@ -121,7 +121,7 @@ func (s *supervisor) run(ctx context.Context, onReady func()) error {
 		case isDisconnected(device):
 			return lossErr
 		case ctx.Err() != nil:
-			return errors.Join(lossErr, fusedevice.Unmount(directory))
+			return errors.Join(lossErr, fusedevice.UnmountDevice(directory, s.connection.DeviceNumber))
 		case failureCount == MaxWorkerFailures:
 			// The dead mount stays, so that nobody writes to the directory beneath it.
 			err = errors.Join(err, unix.ECHILD)
