@@ -85,7 +85,9 @@ type fileSystem struct {
 	handover               handoverStatus
 	restart                restartRecords
 	// lossMemory is nil without write-behind or a supervisor.
-	lossMemory    *writebehind.LossMemory
+	lossMemory *writebehind.LossMemory
+	// lockEpochs is nil without write-behind.
+	lockEpochs    *lockEpochs
 	failureCounts [len(countedErrnos)]atomic.Uint64
 }
 

@@ -250,6 +250,7 @@ func (fs *fileSystem) takeOver(predecessor supervisor.Channel, announcedVersion 
 	}
 	fs.handover.count, fs.handover.lastPause = end.handoverCount, clock.Now()-end.pausedAt
 	fs.startWriteBehind()
+	fs.lockEpochs.addInheritedDescriptors()
 	for _, start := range state.starters {
 		start()
 	}

@@ -58,6 +58,7 @@ func (fs *fileSystem) restoreState(parameters *supervisor.WorkerParameters) erro
 	}
 	if !parameters.HasPredecessor {
 		go fs.cache.DropRestoredPages()
+		fs.lockEpochs.addInheritedDescriptors()
 		fs.transactions.InheritViews(fs.restart.formerViews)
 		return nil
 	}

@@ -69,6 +69,7 @@ func (fs *fileSystem) enableWriteBehind() {
 		Context: store.Context, Client: store.Client.Client, Logger: store.Logger, ChainKey: store.GetChainKey(), Timeout: store.Timeout,
 	})
 	locks := &lockEpochs{fs: fs}
+	fs.lockEpochs = locks
 	for opcode := range fs.operations {
 		run := fs.operations[opcode].run
 		switch uint32(opcode) {
@@ -168,6 +169,21 @@ type lockEpochs struct {
 	fs *fileSystem
 	// dropCounts has, by handle ID, the result of Queue.GetDropCount at the first lock or the latest unlock.
 	dropCounts sync.Map
+}
+
+// addInheritedDescriptors counts each descriptor of the previous worker as locked before any drop that is unreported. e may be nil.
+func (e *lockEpochs) addInheritedDescriptors() {
+	if e == nil {
+		return
+	}
+	client := e.fs.volume.Store.Client
+	dropCount := client.Queue.GetDropCount()
+	if client.HasUnreportedDrop() {
+		dropCount--
+	}
+	for _, open := range e.fs.nodes.GetOpenFiles() {
+		e.dropCounts.Store(open.ID, dropCount)
+	}
 }
 
 func (e *lockEpochs) runLockCall(r *request, run func(*request) error) error {

@@ -72,3 +72,21 @@ func TestSyncOfRenamedTreeReportsItsDroppedChange(t *testing.T) {
 	check(t, m.process.Signal(unix.SIGTERM))
 	require.Equal(t, 1, m.waitForExit())
 }
+
+func TestCrashThatDropsQueuedWriteLosesItsLock(t *testing.T) {
+	f := startWriteBehind(t, "-supervise")
+	m := f.queued
+	m.runShell("echo free > seat; touch lock; sync .")
+	locked := m.open("lock", unix.O_RDWR)
+	check(t, errors.Join(flock(locked, unix.LOCK_EX), locked.Sync()))
+	unblock := f.blockBatches()
+	m.write("seat", "sold")
+	check(t, unix.Kill(m.getStatistics().PID, unix.SIGKILL))
+	waitUntil(t, "the next worker serves", func() bool { return getError(ReadStatistics(m.directory)) == nil })
+	unblock()
+	expectErrno(t, "read under the lock", getError(os.ReadFile(m.getPath("seat"))), unix.ENOLCK)
+	expectErrno(t, "conversion", flock(locked, unix.LOCK_SH), unix.ENOLCK)
+	expectErrno(t, "unlock", flock(locked, unix.LOCK_UN), unix.EIO)
+	check(t, m.process.Signal(unix.SIGTERM))
+	require.Equal(t, 1, m.waitForExit())
+}

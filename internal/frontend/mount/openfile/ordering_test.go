@@ -41,6 +41,9 @@ func (*scenario) IsPrefixChanged(string, object.Timestamp) bool { return false }
 func (s *scenario) commitForOther(mutation object.Mutation) {
 	s.now += time.Microsecond
 	mutation.Key, mutation.Overwrite = "key", object.KeepAttributes
+	if s.clusterVersion < protocol.V6 {
+		mutation.DropWriteClock()
+	}
 	transaction := &object.Transaction{
 		ClusterVersion: s.clusterVersion, WallTime: int64(s.now), Mutations: []object.Mutation{mutation},
 	}
@@ -260,7 +263,7 @@ func (h *history) recordStep(verb, data string) {
 func TestRandomRewritesLoseNoLaterChange(t *testing.T) {
 	verbs := []string{"write", "write", "seek", "wait", "put", "update", "append", "append", "patch", "chmod", "move"}
 	counts := make(map[Action]int)
-	for seed := range uint64(20_000) {
+	for seed := range uint64(30_000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		// Few distinct bytes make overwrites look like appends.
 		getData := func() string { return strings.Repeat([]string{"a", "\x00"}[random.IntN(2)], 1+random.IntN(3)) }
@@ -281,6 +284,10 @@ func TestRandomRewritesLoseNoLaterChange(t *testing.T) {
 			steps = append([]string{"host"}, steps...)
 		}
 		script, clusterVersion := strings.Join(steps, "; "), []protocol.Version{protocol.First, protocol.V6}[seed%2]
+		if seed >= 20_000 {
+			// Version 5 has no clocks, so the script runs as on two hosts.
+			script, clusterVersion, isSameHost = strings.TrimPrefix(script, "host; "), protocol.V5, false
+		}
 		s := runScript(clusterVersion, script)
 		action, isValid := s.finishCommit(), false
 		counts[action]++

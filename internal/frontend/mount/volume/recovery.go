@@ -160,8 +160,8 @@ func (v *Volume) RestoreDescriptors(memory *os.File, nodes *kernelcache.Table) e
 	v.losses.restoreLosses((*unsyncedFileTable)(unsafe.Pointer(&mapping[tableOffset])))
 	records := &v.records
 	records.used = unsafe.Slice((*descriptorRecord)(unsafe.Pointer(&mapping[0])), MaxDescriptorRecords)[:0]
+	hasLostChanges := v.Store.Client.HasUnreportedDrop()
 	// A record that has ever been used has a node.
-	hasLostChanges := false
 	for count := 0; count < cap(records.used) && records.used[:count+1][count].nodeID != 0; count++ {
 		records.used = records.used[:count+1]
 		record := &records.used[count]

@@ -57,6 +57,11 @@ func (c *Client) ReserveValidity(key string, version clientcore.Version) time.Du
 	return c.Client.ReserveValidity(key, version)
 }
 
+// HasUnreportedDrop reports whether a started Queue has dropped changes that no fsync has reported.
+func (c *Client) HasUnreportedDrop() bool {
+	return c.Queue != nil && c.Queue.losses != nil && c.Queue.losses.isUnreported()
+}
+
 // HasDiverged reports whether another writer's change may have preceded the commit of known, whose size then is not that of any stored version.
 func (c *Client) HasDiverged(known *clientcore.Info) bool {
 	if c.Queue == nil || known.Version == 0 {
