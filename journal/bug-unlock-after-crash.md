@@ -9,6 +9,8 @@
 **Fix.** The record keeps the ranges, also through handovers, and an unlock removes its part. The fence ends with the last range: SQLite unlocks one byte while it relies on
 others. A ninth range widens an earlier one of the same owner, so the fence can last too long but never ends early.
 
+An unlock that is in flight at the crash is run by the next worker, and still returns `ECONNABORTED` (`TestUnlockDuringCrashEndsFence`). A tester found that SQLite never repeats it.
+
 **Cost.** Handover format 3 has the ranges. After a handover in an earlier format only the close ends the fence.
 
 **Test.** `TestUnlockEndsFenceOfLockThatWasLostInCrash`.

@@ -328,7 +328,10 @@ func (s *Server) answerRequest(request *Request) bool {
 	default:
 		errno := unix.ECONNABORTED
 		// Nobody repeats a RELEASE, whose descriptor would keep its locks. The error of a READ may become a short count.
-		if !request.IsResent() || request.Opcode == OpRelease || request.Opcode == OpRead {
+		// Few programs repeat an unlock either.
+		isResentUnlock := request.IsResent() && (request.Opcode == OpSetLock || request.Opcode == OpSetLockWait) &&
+			GetInput[fuse.LkIn](request).Lk.Typ == unix.F_UNLCK
+		if !request.IsResent() || request.Opcode == OpRelease || request.Opcode == OpRead || isResentUnlock {
 			errno = s.handler(request)
 		}
 		for ; errno == Deferred; errno = s.handler(request) {
@@ -338,6 +341,9 @@ func (s *Server) answerRequest(request *Request) bool {
 		}
 		if errno == Suspended {
 			return false
+		} else if isResentUnlock {
+			// The writes that the first attempt had to commit may be lost.
+			errno = unix.ECONNABORTED
 		}
 		if len(request.Data) > maxSmallTransferSize && request.reader != nil {
 			s.prepareLargeReply(request)
