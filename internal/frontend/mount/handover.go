@@ -83,6 +83,9 @@ func (fs *fileSystem) handOver(successor, control supervisor.Channel) error {
 	if err != nil {
 		return fmt.Errorf("start the new worker, whose errors are in the mount's log: %w", err)
 	}
+	if state.formatVersion < handoverformat.V3 && fs.volume.Store.Locks.HasFormerLocks() {
+		return fmt.Errorf("an earlier release would not fence the lock holders from before the mount's restart, which lost_locks lists: %w", unix.EBUSY)
+	}
 	if state.formatVersion == handoverformat.V1 {
 		if err := fs.volume.Store.Locks.PreparePreviousFormat(); err != nil {
 			return fmt.Errorf("reach the cluster: %w", err)

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/frontend/mount/handoverformat"
 )
 
 // restartableMount starts one mount after another at one path.
@@ -74,6 +75,9 @@ func TestRestartedMountFencesHolderUntilItsClose(t *testing.T) {
 			expectErrno(t, "read after a restart", getError(os.ReadFile(m.getPath("seat"))), unix.ENOLCK)
 		}
 		require.Len(t, must(ReadStatistics(m.directory)).LostLocks, 1)
+		if must(ReadStatistics(m.directory)).ControlSocket != "" {
+			require.ErrorContains(t, m.handOverToProgram(newSuccessorScript(handoverformat.V2)), "would not fence")
+		}
 		_ = holder.Close()
 		m.expectContent("seat", "free")
 		require.Empty(t, must(filepath.Glob(m.recordDirectory+"/*.locks")))

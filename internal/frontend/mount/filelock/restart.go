@@ -95,6 +95,9 @@ func (m *Manager) HasRestartRecords() bool {
 	return !m.holders.records.slots.IsEmpty()
 }
 
+// HasFormerLocks reports whether a lock of an earlier mount of the path still fences this one.
+func (m *Manager) HasFormerLocks() bool { return m.former.hasLocks.Load() }
+
 // formerLock is a lock that an earlier mount of the path had at its end.
 type formerLock struct {
 	Locker
