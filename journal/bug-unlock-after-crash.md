@@ -10,6 +10,8 @@
 others. A ninth range widens an earlier one of the same owner, so the fence can last too long but never ends early.
 
 An unlock that is in flight at the crash is run by the next worker, and still returns `ECONNABORTED` (`TestUnlockDuringCrashEndsFence`). A tester found that SQLite never repeats it.
+That alone left its script failing: after an error from the unlock of its pending byte, SQLite forgets its shared range. So an unlock that does not start at byte 0 returns the result of
+its repetition (`TestUnlockOfLaterRangeSucceedsDuringCrash`).
 
 **Cost.** Handover format 3 has the ranges. After a handover in an earlier format only the close ends the fence.
 

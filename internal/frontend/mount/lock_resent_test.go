@@ -13,6 +13,15 @@ import (
 )
 
 func TestUnlockDuringCrashEndsFence(t *testing.T) {
+	_ = unlockDuringCrash(t, 0)
+}
+
+func TestUnlockOfLaterRangeSucceedsDuringCrash(t *testing.T) {
+	check(t, unlockDuringCrash(t, 1))
+}
+
+// unlockDuringCrash returns the result of the unlock of the bytes from start on, and expects that it ends the fence.
+func unlockDuringCrash(t *testing.T, start int64) (err error) {
 	var isGated, isBlocked atomic.Bool
 	gate := make(chan struct{})
 	openGate := sync.OnceFunc(func() { close(gate) })
@@ -28,14 +37,17 @@ func TestUnlockDuringCrashEndsFence(t *testing.T) {
 	m := startMount(t, cluster.WriteConfig(0), "-supervise", "-timeout", "1m")
 	m.write("f", "old")
 	holder := m.open("f", unix.O_RDWR)
-	check(t, flock(holder, unix.LOCK_EX))
+	check(t, lockBytes(holder, unix.F_WRLCK, start, 0))
 	isGated.Store(true)
 	writeAt(t, holder, 0, "new")
 	var unlock sync.WaitGroup
-	unlock.Go(func() { _ = callWithSignalsBlocked(func() error { return flock(holder, unix.LOCK_UN) }) })
+	unlock.Go(func() {
+		err = callWithSignalsBlocked(func() error { return lockBytes(holder, unix.F_UNLCK, start, 0) })
+	})
 	waitUntil(t, "the unlock commits the write", isBlocked.Load)
 	m.crashWorker()
 	openGate()
 	unlock.Wait()
 	check(t, os.Mkdir(m.getPath("d"), 0o755))
+	return err
 }

@@ -341,8 +341,9 @@ func (s *Server) answerRequest(request *Request) bool {
 		}
 		if errno == Suspended {
 			return false
-		} else if isResentUnlock {
-			// The writes that the first attempt had to commit may be lost.
+		} else if isResentUnlock && GetInput[fuse.LkIn](request).Lk.Start == 0 {
+			// The writes that the first attempt had to commit may be lost. The unlock of a later range
+			// keeps its result: after an error there, SQLite forgets its other ranges and never frees them.
 			errno = unix.ECONNABORTED
 		}
 		if len(request.Data) > maxSmallTransferSize && request.reader != nil {
