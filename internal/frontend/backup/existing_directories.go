@@ -79,13 +79,13 @@ func (r *restorer) planOverwrite(ctx context.Context, saved map[string]clientcor
 
 // closeDirectories commits what planClosing has planned since the last successful call.
 func (r *restorer) closeDirectories(ctx context.Context) error {
-	err := r.commitMutations(ctx, r.unclosedKeys, func(key string, _ int64) clientcore.Mutation {
+	err := r.commitMutations(ctx, r.unclosedKeys, func(key string, _ int64) []clientcore.Mutation {
 		closed := *r.existing[key].closed
 		if r.existing[key].extendedSize+closed.GetExtendedSize() > object.MaxAttributesSize {
 			// A repeated restore then takes the closed access for the original one, which only narrows the result.
 			closed.Extended = nil
 		}
-		return clientcore.SetAttributes(key, closed, object.SetAccess|object.IgnoreAttributeCount)
+		return []clientcore.Mutation{clientcore.SetAttributes(key, closed, object.SetAccess|object.IgnoreAttributeCount)}
 	})
 	if err == nil {
 		r.unclosedKeys = nil
@@ -110,19 +110,20 @@ func (r *restorer) openDirectories(ctx context.Context) error {
 			saved[directory.key] = &directory.info
 		}
 	}
-	return r.commitMutations(ctx, slices.Sorted(maps.Keys(saved)), func(key string, wallTime int64) clientcore.Mutation {
+	// The name in a removal counts toward the size limit of its mutation, which the saved attributes may reach.
+	removal := clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{{Name: placeholderAttribute, Remove: true}}}
+	return r.commitMutations(ctx, slices.Sorted(maps.Keys(saved)), func(key string, wallTime int64) []clientcore.Mutation {
 		attributes, mask := r.getRestoredAttributes(key, saved[key], wallTime)
-		attributes.Extended = slices.Concat([]clientcore.ExtendedAttribute{{Name: placeholderAttribute, Remove: true}}, attributes.Extended)
-		return clientcore.SetAttributes(key, attributes, mask)
+		return []clientcore.Mutation{clientcore.SetAttributes(key, removal, 0), clientcore.SetAttributes(key, attributes, mask)}
 	})
 }
 
-// commitMutations commits a mutation for each of keys, in as few transactions as their limits allow.
-func (r *restorer) commitMutations(ctx context.Context, keys []string, newMutation func(key string, wallTime int64) clientcore.Mutation) error {
+// commitMutations commits the mutations of each of keys together, in as few transactions as their limits allow.
+func (r *restorer) commitMutations(ctx context.Context, keys []string, newMutations func(key string, wallTime int64) []clientcore.Mutation) error {
 	return commitChunks(ctx, r.client, keys, func(key *string) string { return *key }, func(keys []string) error {
 		transaction := clientcore.Transaction{WallTime: time.Now().UnixNano()}
 		for _, key := range keys {
-			transaction.Mutations = append(transaction.Mutations, newMutation(key, transaction.WallTime))
+			transaction.Mutations = append(transaction.Mutations, newMutations(key, transaction.WallTime)...)
 		}
 		_, err := r.client.Commit(ctx, transaction)
 		return err

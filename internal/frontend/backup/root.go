@@ -60,7 +60,8 @@ func newRootPut(attributes clientcore.Attributes, mask clientcore.AttributeMask)
 }
 
 func (r *restorer) commitRoot(ctx context.Context, put clientcore.Mutation) error {
-	if err := r.commitMutations(ctx, []string{clientcore.RootKey}, func(string, int64) clientcore.Mutation { return put }); err != nil {
+	newMutations := func(string, int64) []clientcore.Mutation { return []clientcore.Mutation{put} }
+	if err := r.commitMutations(ctx, []string{clientcore.RootKey}, newMutations); err != nil {
 		return fmt.Errorf("restore the root directory: %w", err)
 	}
 	return nil
