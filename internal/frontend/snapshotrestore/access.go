@@ -55,6 +55,16 @@ func (r *restorer) applyAccessRules(saved *step) {
 	}
 }
 
+// addPendingRestriction precedes each restored object, which the unchanged directory above it must protect.
+func (r *restorer) addPendingRestriction(ctx context.Context) {
+	if directory := r.pendingRestriction; directory != nil {
+		r.pendingRestriction = nil
+		r.summary.UnchangedCount--
+		r.summary.RestoredCount++
+		r.addChange(ctx, directory, &directory.Info)
+	}
+}
+
 // addChange adds next, which replaces current. A directory that would admit more users does so only once
 // it has none but the saved objects, and until then has the access that both of its versions have.
 func (r *restorer) addChange(ctx context.Context, next *step, current *clientcore.Info) {

@@ -64,6 +64,8 @@ type restorer struct {
 	openingSteps   []step
 	// accessRules is nil if the directories above the selection protect it as they did in the snapshot.
 	accessRules *clientcore.RestoreRules
+	// pendingRestriction applies accessRules to an unchanged selection. It is added before the first object restored in it, if any.
+	pendingRestriction *step
 }
 
 // Restore gives the selected keys the state that they have in snapshot. No bytes move. It is not
@@ -253,7 +255,13 @@ func (r *restorer) compareObject(ctx context.Context, saved *step, current *clie
 			return
 		}
 		saved.access = &access
+		if saved.HasSameAccess(&current.Attributes) {
+			r.summary.UnchangedCount++
+			r.pendingRestriction = saved
+			return
+		}
 	}
+	r.addPendingRestriction(ctx)
 	r.summary.RestoredCount++
 	r.addChange(ctx, saved, current)
 }
