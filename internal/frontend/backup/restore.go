@@ -49,6 +49,8 @@ type restorer struct {
 	unclosedKeys []string
 	// root is nil unless the restore includes the root directory.
 	root *savedRoot
+	// keptAttributes is the result of loadKeptAttributes. It is nil with mayOverwrite.
+	keptAttributes []clientcore.ExtendedAttribute
 }
 
 // Options configures Restore.
@@ -151,7 +153,9 @@ func (r *restorer) prepareRestore(ctx context.Context, input io.Reader, options 
 		})
 	}
 	if err == nil && !options.MayOverwrite {
-		err = r.checkDestination(ctx)
+		if err = r.checkDestination(ctx); err == nil {
+			err = r.loadKeptAttributes(ctx)
+		}
 	}
 	if err == nil {
 		err = collisions.checkCollisions(ctx, r.visitKeys)
@@ -293,6 +297,11 @@ func (r *restorer) commitEntries(ctx context.Context, entries []pendingEntry) er
 			} else if attributes.Mode == 0 && !isPlaceholder[entry.key] && r.existing[entry.key] == nil && (object.IsDirectory(entry.key) || !r.mayOverwrite) {
 				// Another writer may have created the key with a mode meanwhile.
 				mask &^= object.SetAccess
+			}
+			if entry.key == r.destination {
+				if err := r.addKeptAttributes(&attributes, &mask); err != nil {
+					return err
+				}
 			}
 			transaction.Mutations[index] = clientcore.Put(entry.key, entry.value).WithAttributes(attributes, mask)
 		}

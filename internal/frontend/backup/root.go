@@ -48,11 +48,14 @@ func (r *restorer) restoreRoot(ctx context.Context) error {
 	if r.root.hasOnlyAccess {
 		return r.commitRoot(ctx, newRootPut(r.root.attributes, object.SetAccess).WithSameIdentity())
 	}
-	mask := r.root.attributes.GetCopyMask()
-	if r.root.attributes.Mode == 0 {
+	attributes, mask := r.root.attributes, r.root.attributes.GetCopyMask()
+	if attributes.Mode == 0 {
 		mask &^= object.SetAccess
 	}
-	return r.commitRoot(ctx, newRootPut(r.root.attributes, mask))
+	if err := r.addKeptAttributes(&attributes, &mask); err != nil {
+		return err
+	}
+	return r.commitRoot(ctx, newRootPut(attributes, mask))
 }
 
 func newRootPut(attributes clientcore.Attributes, mask clientcore.AttributeMask) clientcore.Mutation {
