@@ -67,10 +67,10 @@ func (r *RestoreRules) ApplyTo(key string, attributes *Attributes) {
 	}
 	for _, directory := range r.restrictions {
 		attributes.Mode &^= otherBits
-		if directory.Mode&groupSearch != 0 && directory.GID == attributes.GID {
-			continue
+		if directory.Mode&groupSearch == 0 || directory.GID != attributes.GID {
+			attributes.Mode &^= groupBits
 		}
-		attributes.Mode &^= groupBits
+		// The store does not know the members of a group, and an owner need not be in that of the object.
 		if directory.UID != attributes.UID {
 			attributes.UID = 0
 			attributes.Mode &^= setUserID
