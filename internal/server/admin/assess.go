@@ -40,6 +40,7 @@ func Assess(clusterMap *cluster.Map, reports []NodeReport, now time.Time) *Clust
 	if status.IsServing || !slices.ContainsFunc(reports, func(report NodeReport) bool { return report.isStalled() }) {
 		status.assessVoters()
 	}
+	status.assessDrains()
 	status.assessPartitions(clusterMap, reportsByID)
 	status.assessEvidence()
 	status.assessLinks()
@@ -97,6 +98,21 @@ func (s *ClusterStatus) assessVoters() {
 		s.Risks = append(s.Risks, fmt.Sprintf("%d+%d+%d voters are caught up; losing a site plus a node would leave %d, and a quorum is %d",
 			counts[0], counts[1], counts[2], remaining, voterQuorum))
 	}
+}
+
+// assessDrains names the running voters whose drain cannot finish, as after the return of a lost site.
+// They take no blocks, and leave the roster with their last partition.
+func (s *ClusterStatus) assessDrains() {
+	var candidateCounts [cluster.SiteCount]int
+	for index := range s.Nodes {
+		if node := &s.Nodes[index]; node.Metadata && !node.Draining && node.State != cluster.NodeOut {
+			candidateCounts[node.Site]++
+		}
+	}
+	const predicate = "are draining voters without a successor, and take no blocks; add metadata nodes to their site, or run `tierstore cluster drain --cancel` on them"
+	s.addFinding(&s.Risks, predicate, func(r *NodeReport) bool {
+		return r.IsVoter && r.Draining && r.Status != nil && candidateCounts[r.Site] < control.VotersPerSite
+	})
 }
 
 func (s *ClusterStatus) assessPartitions(clusterMap *cluster.Map, reportsByID map[cluster.NodeID]*NodeReport) {
