@@ -158,6 +158,10 @@ func (f *File) resolve(w waiter, fetch fstree.FetchFunction) (*fstree.Record, er
 	v.MoveOpenFiles(source, target)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
+	if len(f.Handles) == 0 && f.Key == source.Key && target.Key != source.Key {
+		// A call by path still uses f, which has left Volume.files with its last descriptor.
+		v.relocateFile(f, target)
+	}
 	f.lastInfo = current.Info
 	return current, nil
 }
