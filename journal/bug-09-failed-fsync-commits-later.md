@@ -4,5 +4,5 @@
 - **Symptom.** After an outage the data overwrote a newer acknowledged write.
 - **Cause.** An `fsync` or `close` whose wait for the write-back ended left the write buffer in place.
 - **Fix.** Such a call cancels the write-back and marks the buffer, which the next holder of the mutex drops.
-- **Tests.** `TestInterruptedCallDropsWriteBuffer`.
+- **Tests.** `TestKilledCallDropsWriteBuffer`.
 - **Cost and limits.** The buffered writes of other descriptors of the file are dropped too, and reported.

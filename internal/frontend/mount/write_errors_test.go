@@ -16,6 +16,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
+	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
@@ -110,23 +111,30 @@ func TestFsyncCommitsRewriteOfOtherDescriptor(t *testing.T) {
 }
 
 func TestKilledCallDropsWriteBuffer(t *testing.T) {
-	for _, call := range []string{"os.fsync(3)", "os.close(os.dup(3))"} {
+	for call, number := range map[string]int{"os.fsync(3)": unix.SYS_FSYNC, "os.close(os.dup(3))": unix.SYS_CLOSE} {
 		m, faults := startMountWithCommitFaults(t, "-timeout", "1h")
 		m.write("f", "old")
 		other := m.open("f", unix.O_RDONLY)
 		faults.refuseCommits(object.ErrUnavailable)
 		caller := m.newShell(`exec 3<>f python3 -uc '
-import os, signal
+import os
 os.write(3, b"new")
 input()
-signal.setitimer(signal.ITIMER_REAL, 0.05)
-` + call + `'`)
+` + call + `
+print("returned")
+input()'`)
+		var output strings.Builder
+		caller.Stdout = &output
 		input := must(caller.StdinPipe())
 		check(t, caller.Start())
 		faults.waitForRefusal(t)
 		must(input.Write([]byte("\n")))
-		if caller.Wait() == nil {
-			t.Errorf("%s succeeded while commits were refused", call)
+		waitUntil(t, call+" blocks", func() bool { return callers.IsBlockedIn(uint32(caller.Process.Pid), number) })
+		// The kernel withdraws a killed caller's request that the mount has not read. This one follows it in the queue.
+		m.getStatistics()
+		check(t, caller.Process.Kill())
+		if err := caller.Wait(); err == nil || output.Len() > 0 {
+			t.Errorf("%s printed %q and ended with %v, expected it to block while commits are refused", call, &output, err)
 		}
 		faults.acceptCommits()
 		m.waitForEmptyWriteBuffers()

@@ -234,6 +234,10 @@ func TestOrderingOfScriptedRewrites(t *testing.T) {
 		{"host; truncate; write first; put later", KeepContent, Refuse},
 	} {
 		require.Equal(t, testCase.expected, runScript(protocol.V6, testCase.script).finishCommit(), testCase.script)
+		// Version 5 has no clocks, so only a script that relies on none must have the same result.
+		if !strings.HasPrefix(testCase.script, "host") {
+			require.Equal(t, testCase.expected, runScript(protocol.V5, testCase.script).finishCommit(), "at version 5: "+testCase.script)
+		}
 		require.Equal(t, testCase.expectedBefore, runScript(protocol.First, testCase.script).finishCommit(), "before finalization: "+testCase.script)
 	}
 }
@@ -285,8 +289,8 @@ func TestRandomRewritesLoseNoLaterChange(t *testing.T) {
 		}
 		script, clusterVersion := strings.Join(steps, "; "), []protocol.Version{protocol.First, protocol.V6}[seed%2]
 		if seed >= 20_000 {
-			// Version 5 has no clocks, so the script runs as on two hosts.
-			script, clusterVersion, isSameHost = strings.TrimPrefix(script, "host; "), protocol.V5, false
+			// Version 5 has no clocks, so one host must get the results of two.
+			clusterVersion, isSameHost = protocol.V5, false
 		}
 		s := runScript(clusterVersion, script)
 		action, isValid := s.finishCommit(), false
