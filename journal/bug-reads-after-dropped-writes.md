@@ -11,3 +11,6 @@
 - **Test.** `lost_ranges_test.go`.
 - **Cost.** One read of `/proc` for each write buffer with writes in place, and a record for each range. Not measured. A program that neither syncs nor overwrites a lost range needs `sync FILE`.
 - **Remains.** A commit with an unknown outcome still drops the buffer instead of finding the outcome. Views read the committed bytes. An overwrite by another mount does not end a loss. A buffer that an earlier release hands over has no records until its commit.
+
+**The fault tests.** `TestKillOfMountsLosesNothing` then failed with `EIO` from a read of a file whose write in place the kill had dropped. That is the intended answer. Accepting `EIO` for reads
+would have loosened every scenario, so the tests' application now calls `fsync` after its own failed write, as the manual says, and any `EIO` of a read still fails the test.

@@ -53,6 +53,28 @@ type fileState struct {
 	// writes, which they could see, as on a local disk.
 	mutex      sync.RWMutex
 	descriptor atomic.Pointer[openFile]
+	// hasDroppedWrite says that a write in place has failed, and no fsync has succeeded since.
+	hasDroppedWrite atomic.Bool
+}
+
+// recoverFromDroppedWrite takes the report of this application's own failed write, as docs/mount-writes.md
+// requires before its range is read again. So EIO remains a failure of every read.
+func (s *fileState) recoverFromDroppedWrite(path string) error {
+	if !s.hasDroppedWrite.Load() {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err == nil {
+		defer file.Close()
+		if err = file.Sync(); errors.Is(err, syscall.EIO) {
+			err = file.Sync()
+		}
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("recover from a dropped write: %w", err)
+	}
+	s.hasDroppedWrite.Store(false)
+	return nil
 }
 
 // openFile is a descriptor that requests share.
@@ -122,6 +144,9 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 		return result, errSkipped
 	}
 	defer state.mutex.Unlock()
+	if err := state.recoverFromDroppedWrite(path); err != nil {
+		return result, err
+	}
 	switch r.Kind {
 	case kindPut:
 		err = os.WriteFile(path, write.Data, 0o666)
@@ -157,6 +182,7 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 			return overwriteFile(descriptor, write.Data)
 		})
 	}
+	state.hasDroppedWrite.Store(errors.Is(err, errDropped))
 	return result, err
 }
 
@@ -181,6 +207,9 @@ func (a *MountApplication) readKey(r request, key string, result *reply) (item, 
 		return item{}, errSkipped
 	}
 	defer state.mutex.RUnlock()
+	if err := state.recoverFromDroppedWrite(path); err != nil {
+		return item{}, err
+	}
 	if isDirectory(key) {
 		_, err := os.Stat(path)
 		return newItem(key, nil, err)
