@@ -40,9 +40,9 @@ func GetSpace(fileSystem vfs.FS, directory string) Space {
 	}
 	totalBytes := int64(usage.TotalBytes)
 	space := Space{SizeBytes: totalBytes, FreeBytes: int64(usage.AvailBytes), ReserveBytes: getReserve(totalBytes, minReserveBytes)}
-	// vfs.DiskUsage has no inodes.
+	// vfs.DiskUsage has no inodes. A file system without a limit reports none at all, or -1 free ones.
 	var status unix.Statfs_t
-	if vfs.Root(fileSystem) == vfs.Default && unix.Statfs(directory, &status) == nil {
+	if vfs.Root(fileSystem) == vfs.Default && unix.Statfs(directory, &status) == nil && status.Ffree <= status.Files {
 		space.FreeInodes, space.ReserveInodes = int64(status.Ffree), getReserve(int64(status.Files), minReserveInodes)
 	}
 	return space
