@@ -3,6 +3,7 @@ package faulttest
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -43,6 +44,9 @@ func (a *MountApplication) executeDirect(r request) (result reply, err error) {
 				return nil, errSkipped
 			}
 			defer state.mutex.RUnlock()
+			if err := state.recoverFromDroppedWrite(filepath.Join(*a.root.Load(), key)); err != nil {
+				return nil, err
+			}
 			return files.ReadFile(key)
 		}
 	}

@@ -182,7 +182,8 @@ func (a *MountApplication) execute(r request) (result reply, err error) {
 			return overwriteFile(descriptor, write.Data)
 		})
 	}
-	state.hasDroppedWrite.Store(errors.Is(err, errDropped))
+	// The dropped write of a lock's holder must fail no other descriptor, so it needs no recovery.
+	state.hasDroppedWrite.Store(r.Kind == kindDescriptorWrite && errors.Is(err, errDropped))
 	return result, err
 }
 
