@@ -5,4 +5,4 @@
 - **Fix.** A stat waits for the node's resize, reads the record, and raises the cached size by a notification before it replies. Waiting alone left 10 mixed results of 934, because a queued truncation begins just as the reply is sent.
 - **Cost.** A stat waits for up to one commit while a process on its mount resizes the file to more than zero bytes.
 - **Test.** `TestStatBesideLocalExtensionShowsNoOutdatedSize`.
-- **Remains.** The kernel starts an extension before the mount receives it. A reply in that interval can still lose a growth that no lookup has reported yet.
+- **Remains.** The kernel starts an extension before the mount receives it. A reply in that interval can still lose a growth that no lookup has reported yet. One run then had 1 mixed result of 3,777, where it had been 2,487 stale and 3,438 mixed ones in 40 s.
