@@ -63,14 +63,13 @@ func (c *Client) HasUnreportedDrop() bool {
 }
 
 // HasDiverged reports whether another writer's change may have preceded the commit of known, whose size then is not that of any stored version.
-// The caller got known at the clock time knownAt.
-func (c *Client) HasDiverged(known *clientcore.Info, knownAt time.Duration) bool {
-	if c.Queue == nil {
+func (c *Client) HasDiverged(known *clientcore.Info) bool {
+	if c.Queue == nil || known.Version == 0 {
 		return false
 	}
 	c.Queue.mutex.Lock()
 	defer c.Queue.mutex.Unlock()
-	return c.Queue.divergences.mayContain(known, knownAt)
+	return known.Version <= *c.Queue.getDivergedVersion(known.FileID)
 }
 
 // readPending answers request if the store cannot. Otherwise it may return a batch for which the read must wait. It requires q.mutex.

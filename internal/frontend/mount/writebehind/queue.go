@@ -56,8 +56,9 @@ type Queue struct {
 	lastVersion clientcore.Version
 	// directVersion is the latest version of a commit that has bypassed the queue.
 	directVersion clientcore.Version
-	divergences   divergenceTable
-	reservations  reservationTable
+	// divergedVersions bounds the provisional versions of the diverged states, by a hash of their FileID.
+	divergedVersions [1021]clientcore.Version
+	reservations     reservationTable
 	// lastChangeAt is the clock time of the latest accepted transaction.
 	lastChangeAt time.Duration
 	// suspensionCount is the number of calls of Suspend that are in effect.
