@@ -6,9 +6,4 @@ It passed in the two full runs before, and in about 140 repetitions afterwards.
 **Cause.** Unknown. The test blocks `SIGURG` and `SIGCHLD`, and the run was no slower than others, so probably the mount refused the call's second request, which the kernel turns into a short count.
 By reading, `readpass.chooseForPages` does that if the shared pages are ambiguous, and `cursor.chooseVersion` if the first request was served from a write buffer. Logging each refusal of a later request would tell.
 
-**Open.** The code is that of 2312f8c, which passed. Two later commits were taken out with the failed run, although by reading neither touches transfers, and should return once the cause is fixed:
-
-| Commit | Fixes, each with a test |
-| --- | --- |
-| b4072d7 | With write-behind, an unlock after a handover hides a reported drop, and a diverged file refuses the rewrites of files with the same hash |
-| d394bcc | The stop of `tierstore mount .` leaves a dead mount |
+**Open.**

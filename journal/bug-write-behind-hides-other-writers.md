@@ -11,4 +11,7 @@
 
 **Rejected.** In the second case the rewrite could replace everything, but that erases an append that was acknowledged after the truncation.
 
+**Wrong first fix.** Diverged files were recorded only by a hash. A model acting as tester found that ten of them made 31 of 3,000 unrelated files unwritable for good.
+An entry now names its file (`TestDivergenceSparesFilesThatShareItsEntry`).
+
 **Remains.** The record of diverged files does not pass through `upgrade-mount`, so a rewrite that is open across one is not protected.

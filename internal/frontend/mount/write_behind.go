@@ -171,18 +171,13 @@ type lockEpochs struct {
 	dropCounts sync.Map
 }
 
-// addInheritedDescriptors counts each descriptor of the previous worker as locked before any drop that is unreported. e may be nil.
+// addInheritedDescriptors counts each descriptor of the previous worker as locked before every drop. e may be nil.
 func (e *lockEpochs) addInheritedDescriptors() {
 	if e == nil {
 		return
 	}
-	client := e.fs.volume.Store.Client
-	dropCount := client.Queue.GetDropCount()
-	if client.HasUnreportedDrop() {
-		dropCount--
-	}
 	for _, open := range e.fs.nodes.GetOpenFiles() {
-		e.dropCounts.Store(open.ID, dropCount)
+		e.dropCounts.Store(open.ID, uint64(0))
 	}
 }
 

@@ -90,3 +90,20 @@ func TestCrashThatDropsQueuedWriteLosesItsLock(t *testing.T) {
 	check(t, m.process.Signal(unix.SIGTERM))
 	require.Equal(t, 1, m.waitForExit())
 }
+
+func TestUnlockAfterHandoverReportsDropThatAnotherCallHasReported(t *testing.T) {
+	f := startWriteBehind(t, "-supervise")
+	m := f.queued
+	m.runShell("mkdir job other; touch job/lock; sync .")
+	locked := m.open("job/lock", unix.O_RDWR)
+	check(t, flock(locked, unix.LOCK_EX))
+	unblock := f.blockBatches()
+	m.write("job/result", "queued")
+	must(f.store.PutBytes(t.Context(), "job/result", []byte("conflicting")))
+	unblock()
+	expectErrno(t, "fsync elsewhere", m.syncPath("other"), unix.EIO)
+	m.handOver()
+	expectErrno(t, "unlock", flock(locked, unix.LOCK_UN), unix.EIO)
+	check(t, m.process.Signal(unix.SIGTERM))
+	require.Equal(t, 1, m.waitForExit())
+}

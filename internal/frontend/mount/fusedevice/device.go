@@ -86,6 +86,10 @@ func Mount(directory string, isReadOnly bool) (*Connection, error) {
 
 // GetDeviceNumber sends no request to the mount. It returns zero after an unmount.
 func GetDeviceNumber(mountPoint string) uint64 {
+	if filepath.Clean(mountPoint) == "." {
+		// That is the covered directory. filepath.Abs would send a request.
+		mountPoint, _ = unix.Getwd()
+	}
 	var stat unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, mountPoint, unix.AT_STATX_DONT_SYNC, 0, &stat)
 	return unix.Mkdev(stat.Dev_major, stat.Dev_minor)

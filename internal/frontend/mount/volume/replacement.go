@@ -35,7 +35,7 @@ func (s *submission) submitReplacement() error {
 		if backend.IsFrozen(&s.known) || hadTTL && object.IsRemovedKey(s.known.Key) {
 			return unix.ESTALE
 		}
-		if v.Store.Client.HasDiverged(&d.Rewrite.Base) {
+		if v.Store.Client.HasDiverged(&d.Rewrite.Base, d.Rewrite.GetTruncationTime()) {
 			// The appends that followed the truncation cannot be told from the truncated bytes.
 			return unix.ESTALE
 		}

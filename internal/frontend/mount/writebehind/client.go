@@ -63,13 +63,14 @@ func (c *Client) HasUnreportedDrop() bool {
 }
 
 // HasDiverged reports whether another writer's change may have preceded the commit of known, whose size then is not that of any stored version.
-func (c *Client) HasDiverged(known *clientcore.Info) bool {
-	if c.Queue == nil || known.Version == 0 {
+// The caller got known at the clock time knownAt.
+func (c *Client) HasDiverged(known *clientcore.Info, knownAt time.Duration) bool {
+	if c.Queue == nil {
 		return false
 	}
 	c.Queue.mutex.Lock()
 	defer c.Queue.mutex.Unlock()
-	return known.Version <= *c.Queue.getDivergedVersion(known.FileID)
+	return c.Queue.divergences.mayContain(known, knownAt)
 }
 
 // readPending answers request if the store cannot. Otherwise it may return a batch for which the read must wait. It requires q.mutex.

@@ -56,9 +56,8 @@ type Queue struct {
 	lastVersion clientcore.Version
 	// directVersion is the latest version of a commit that has bypassed the queue.
 	directVersion clientcore.Version
-	// divergedVersions bounds the provisional versions of the diverged states, by a hash of their FileID.
-	divergedVersions [1021]clientcore.Version
-	reservations     reservationTable
+	divergences   divergenceTable
+	reservations  reservationTable
 	// lastChangeAt is the clock time of the latest accepted transaction.
 	lastChangeAt time.Duration
 	// suspensionCount is the number of calls of Suspend that are in effect.

@@ -163,14 +163,10 @@ func (d *delivery) relaxCondition(ctx context.Context, key string, conflictErr e
 	return errRetry
 }
 
-// getDivergedVersion requires q.mutex.
-func (q *Queue) getDivergedVersion(fileID uint64) *clientcore.Version {
-	return &q.divergedVersions[fileID%uint64(len(q.divergedVersions))]
-}
-
 // markDiverged makes the later reads and changes of the key wait for its commit. It requires q.mutex.
 func (q *Queue) markDiverged(change *keyChange) {
-	change.final.isDiverged, *q.getDivergedVersion(change.final.object.FileID) = true, q.lastVersion
+	change.final.isDiverged = true
+	q.divergences.recordFile(clock.Now(), change.final.object.FileID, q.lastVersion)
 	if latest := q.overlay.getState(change.final.object.Key); latest.object.FileID == change.final.object.FileID {
 		latest.isDiverged = true
 	}
