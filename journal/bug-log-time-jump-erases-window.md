@@ -7,5 +7,5 @@
   duration has passed since then. Execution no longer compares a window with the time. Windows are new in version 6, so no stored entry changes its meaning.
 - **Rejected.** Never to jump. The jump is what ends the deadlines of the requests that a paused node still holds, after their receipts have been dropped.
 - **Cost.** One policy change for each step of a window, which is an eighth of its duration, from 1 s to 10 min. A window keeps up to one step more.
-- **Open.** After such a jump an object shows less of its TTL than is left, and a restore gives it only that. Pins and watch cursors expire early, with an error.
-- **Tests.** `TestWindowOutlastsJumpOfLogTime`, `TestWindowAdvancesInSteps`, and the expected failure `TestRemainingTTLOutlastsJumpOfLogTime`.
+- **See also** [its effect on TTLs](bug-log-time-jump-shortens-ttl.md).
+- **Tests.** `TestWindowOutlastsJumpOfLogTime` and `TestWindowAdvancesInSteps`.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
@@ -40,9 +41,13 @@ func newExpiryReport(ctx context.Context, state *clientcore.Snapshot, info *clie
 	if !hasTTL {
 		return nil, nil
 	}
-	remaining := expiry.GetRemaining(state.GetVersion())
-	if state.GetVersion() == 0 {
+	var remaining time.Duration
+	if at := state.GetVersion(); at == 0 {
 		remaining, _, err = state.GetClient().GetRemainingTTL(ctx, info)
+	} else {
+		var jumps object.TimeJumps
+		jumps, err = state.GetClient().ReadTimeJumps(ctx)
+		remaining = jumps.PostponeExpiry(expiry, at).GetRemaining(at)
 	}
 	return &expiryReport{expiry.TTL.Seconds(), remaining.Truncate(time.Millisecond).Seconds()}, err
 }

@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
@@ -53,6 +54,26 @@ func (c *Client) GetRemainingTTL(ctx context.Context, info *Info) (_ time.Durati
 	if !hasTTL {
 		return 0, false, nil
 	}
+	jumps, err := c.ReadTimeJumps(ctx)
+	if err != nil {
+		return 0, true, err
+	}
 	now, err := c.pool.getLogTime(ctx)
-	return expiry.GetRemaining(now), true, err
+	if err == nil && len(jumps) > 0 && now < jumps[len(jumps)-1].End {
+		// The estimate is from before the jump.
+		var hello clientwire.HelloReply
+		hello, err = c.pool.sendHello(ctx)
+		now = hello.LogTime
+	}
+	return jumps.PostponeExpiry(expiry, now).GetRemaining(now), true, err
+}
+
+// ReadTimeJumps returns the parts of log time in which no TTL has run.
+func (c *Client) ReadTimeJumps(ctx context.Context) (object.TimeJumps, error) {
+	info, err := c.Stat(ctx, object.TimeJumpsKey)
+	// A node of a release that records no jumps shows the key only to an administrator.
+	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPermission) {
+		return nil, err
+	}
+	return object.DecodeTimeJumps(&info)
 }

@@ -74,6 +74,7 @@ type snapshotWriter struct {
 	Source
 	*streamWriter
 	client *clientcore.Client
+	jumps  object.TimeJumps
 }
 
 func writeSnapshot(ctx context.Context, source Source, output io.Writer) (Summary, error) {
@@ -88,7 +89,13 @@ func writeSnapshot(ctx context.Context, source Source, output io.Writer) (Summar
 	if err != nil {
 		return Summary{}, err
 	}
-	w := snapshotWriter{source, newStreamWriter(output, summary), source.Snapshot.GetClient()}
+	w := snapshotWriter{Source: source, streamWriter: newStreamWriter(output, summary), client: source.Snapshot.GetClient()}
+	if err := retryTransient(ctx, w.client, "", func() (err error) {
+		w.jumps, err = w.client.ReadTimeJumps(ctx)
+		return err
+	}); err != nil {
+		return Summary{}, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	chunks := make(chan *chunk, maxParallelChunks-1)
 	group.Go(func() error {
@@ -134,10 +141,11 @@ func (w *snapshotWriter) findDifferences(ctx context.Context, chunks chan<- *chu
 		if err != nil {
 			return err
 		}
-		// A directory's times change without its version.
-		if pair.First.Version == pair.Second.Version && !object.IsDirectory(pair.Key) {
+		// A directory's times change without its version, and so does a deadline at a jump of log time.
+		if pair.First.Version == pair.Second.Version && !object.IsDirectory(pair.Key) && !w.isPostponedSinceBase(&pair.First) {
 			continue
 		}
+		w.jumps.ApplyTo(&pair.First, w.Snapshot.GetVersion())
 		next.differences = append(next.differences, difference{
 			Object: clientcore.Object{Key: pair.Key, Info: pair.First}, base: clientcore.Object{Key: pair.Key, Info: pair.Second},
 		})
@@ -149,6 +157,12 @@ func (w *snapshotWriter) findDifferences(ctx context.Context, chunks chan<- *chu
 		}
 	}
 	return sendChunk()
+}
+
+// isPostponedSinceBase reports whether the entry of an unchanged object has a later deadline than in the backup of Base.
+func (w *snapshotWriter) isPostponedSinceBase(info *clientcore.Info) bool {
+	_, hasTTL := info.GetExpiry()
+	return hasTTL && w.jumps.GetSkippedTime(w.Base.GetVersion(), w.Snapshot.GetVersion()) > 0
 }
 
 func (w *snapshotWriter) readChunk(ctx context.Context, c *chunk) error {
@@ -171,7 +185,7 @@ func (w *snapshotWriter) readChunk(ctx context.Context, c *chunk) error {
 	changeVersions, err := applyDirectoryTimes(ctx, w.client, directories)
 	for index := range c.differences {
 		d := &c.differences[index]
-		d.isOmitted = d.Version == d.base.Version && changeVersions[d.Key] <= w.Base.GetVersion()
+		d.isOmitted = object.IsDirectory(d.Key) && d.Version == d.base.Version && changeVersions[d.Key] <= w.Base.GetVersion()
 	}
 	if err == nil {
 		err = readContents(ctx, w.Snapshot, small, func(int) int64 { return clientcore.ToEnd })

@@ -53,6 +53,7 @@ type restorer struct {
 	client   *clientcore.Client
 	commits  *errgroup.Group
 	summary  Summary
+	jumps    object.TimeJumps
 
 	batch                 []step
 	batchSize, inlineSize int64
@@ -72,13 +73,17 @@ type restorer struct {
 // atomic, and overwrites concurrent writes. After an error it can be repeated.
 func Restore(ctx context.Context, snapshot *clientcore.Snapshot, options Options) (Summary, error) {
 	r := restorer{Options: options, snapshot: snapshot, client: snapshot.GetClient()}
-	if err := r.resolveSelection(ctx); err != nil {
+	err := r.resolveSelection(ctx)
+	if err == nil {
+		r.jumps, err = r.client.ReadTimeJumps(ctx)
+	}
+	if err != nil {
 		return Summary{}, err
 	}
 	var commitCtx context.Context
 	r.commits, commitCtx = errgroup.WithContext(ctx)
 	r.commits.SetLimit(maxParallelCommits)
-	err := r.compareSelection(commitCtx)
+	err = r.compareSelection(commitCtx)
 	if err == nil {
 		r.commitBatch(commitCtx)
 	}
@@ -246,6 +251,7 @@ func (r *restorer) checkKeptObjects(ctx context.Context) error {
 
 func (r *restorer) compareObject(ctx context.Context, saved *step, current *clientcore.Info) {
 	r.applyAccessRules(saved)
+	r.jumps.ApplyTo(&saved.Info, r.snapshot.GetInfo().Version)
 	saved.setsOnlyAccess = saved.GetOriginalVersion() == current.GetOriginalVersion()
 	if saved.setsOnlyAccess {
 		// The access rules of an earlier run may have been other ones.

@@ -57,6 +57,7 @@ type Service struct {
 	warnings  rate.Sometimes
 
 	// Only Run uses these.
+	jumps      jumpRecorder
 	partitions map[*executor.Executor]*partitionTask
 	lifecycles map[object.Timestamp]context.CancelFunc
 	// lifecycleSlots bounds the directories that are listed at once.
@@ -92,9 +93,12 @@ func New(config Config) *Service {
 func (s *Service) Run(ctx context.Context) {
 	defer s.tasks.Wait()
 	for clock.Sleep(ctx, tickInterval) == nil {
-		now, isMember := s.config.Metadata.GetLogTime(), s.config.IsMember()
-		s.elapsed.observe(clock.Now(), now, isMember)
+		before, now, isMember := clock.Now(), s.config.Metadata.GetLogTime(), s.config.IsMember()
+		after := clock.Now()
+		s.elapsed.observe(after, now, isMember)
+		s.jumps.addReading(clockReading{now, before, after, isMember})
 		if isMember {
+			s.recordJumpIfDue(ctx)
 			s.startDueTasks(ctx, now)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // jumpLogTime is the return of a node whose clock has run through an outage. No local time passes.
@@ -54,16 +53,4 @@ func TestWindowAdvancesInSteps(t *testing.T) {
 	age := m.GetLogTime().GetLogTime() - m.service.elapsed.findWindowStart(window, m.GetLogTime()).GetLogTime()
 	require.GreaterOrEqual(t, age, duration)
 	require.Less(t, age, duration+time.Second)
-}
-
-func TestRemainingTTLOutlastsJumpOfLogTime(t *testing.T) {
-	m := startSingleExecutor(t)
-	m.advanceTime(time.Second)
-	hold := object.Expiry{TTL: 30 * time.Second, Start: m.GetLogTime()}
-	m.jumpLogTime(time.Hour)
-	m.advanceTime(time.Second)
-	require.False(t, m.service.elapsed.hasElapsed(hold))
-	expectedfailure.Run(t, "An object shows less of its TTL than is left", func(t require.TestingT) {
-		require.Positive(t, hold.GetRemaining(m.GetLogTime()))
-	})
 }

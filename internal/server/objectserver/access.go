@@ -60,7 +60,7 @@ func checkRead(request *transport.Request, read *clientwire.Read) error {
 	if read.Length == 0 && !read.NeedsLayout && isAbovePrefix(read.Key, request.Credential.Prefix) {
 		return nil
 	}
-	if parseWiderSessionKey(read.Key, request.Credential.Prefix) != "" || isFileLockKey(read.Key) {
+	if parseWiderSessionKey(read.Key, request.Credential.Prefix) != "" || isFileLockKey(read.Key) || read.Key == object.TimeJumpsKey {
 		return object.ValidateKey(read.Key)
 	}
 	return checkKey(request, read.Key)
