@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/metadata/packing"
 	"tierstore.example/tierstore/internal/metadata/replica"
+	"tierstore.example/tierstore/internal/rpc/cachelease"
 )
 
 // The defaults describe the virtual machines that the model was checked against.
@@ -22,11 +24,19 @@ var (
 	modelPacketRate    = flag.Int("model.packet-rate", 22_000, "packets/s that a node can send")
 	modelRoundTrip     = flag.Duration("model.round-trip", 3*time.Millisecond, "round trip inside a site")
 	modelNodeCount     = flag.Int("model.nodes", 15, "metadata nodes per site, 9 or more")
-	modelDuration      = flag.Duration("model.duration", time.Second, "measured time, in whole seconds")
+	modelDuration      = flag.Duration("model.duration", time.Second, "measured time, in whole report intervals")
 	modelFailover      = flag.Duration("model.failover", 0, "time to run after killing a stream's leader")
 	modelMaxLogRate    = flag.Int64("model.max-log-rate", 0, "metadata.max_log_rate in bytes/s; 0 is its default")
 	modelPackInterval  = flag.Duration("model.pack-interval", 8*time.Millisecond, "time between a node's packs")
 	modelPausesHolders = flag.Bool("model.pause-holders", false, "pause each holder of packs twice a second")
+
+	modelPartitionCount = flag.Int("model.partitions", 0, "metadata.partitions; 0 is one for each executor node of a site")
+	modelBatchInterval  = flag.Duration("model.batch-interval", 0, "metadata.batch_interval; 0 is its default")
+	modelVoterBandwidth = flag.Int64("model.voter-bandwidth", 0, "metadata.voter_bandwidth in MiB/s; 0 is unknown")
+	modelPauseShare     = flag.Float64("model.pause-share", 0, "share of the time for which each node pauses, up to 30 ms at a time")
+	modelCacheLease     = flag.Duration("model.cache-lease", 0, "lease of a cache that acknowledges invalidations as late as that")
+	modelWarmup         = flag.Duration("model.warmup", time.Second, "time from the start of the load to the first measurement")
+	modelReportInterval = flag.Duration("model.report-interval", time.Second, "time that one report covers")
 )
 
 const (
@@ -61,6 +71,7 @@ func (s scenario) startModelLoad() *bookingLoad {
 	executors := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool {
 		return n.process == nil || slices.Contains(voters, n.ID)
 	})
+	holders := load.startLateHolders(*modelCacheLease)
 	lookupRate := *modelRate / len(executors)
 	packetRate := min(lookupRate, lookupPacketRate)
 	var dueWriteCount, duePacketCount float64
@@ -72,7 +83,9 @@ func (s scenario) startModelLoad() *bookingLoad {
 		s.schedule(time.Second/stepsPerSecond, step)
 		dueWriteCount += float64(*modelRate) * bookingWriteShare / stepsPerSecond
 		for ; dueWriteCount >= 1; dueWriteCount-- {
-			load.submitBooking(load.newModelTransaction())
+			t := load.newModelTransaction()
+			holders.bindKey(t.Mutations[0].Key)
+			load.submitBooking(t)
 		}
 		duePacketCount += float64(packetRate) / stepsPerSecond
 		for ; duePacketCount >= 1; duePacketCount-- {
@@ -96,14 +109,22 @@ func (s scenario) drawRemainingPause() time.Duration {
 // TestScaleModel runs every metadata node of a large cluster at its full share of the writes, with
 // a site down. It models the bytes and the packets that each node can send, but no CPU time.
 func TestScaleModel(t *testing.T) {
+	var stages stageMeans
 	configure := func(config *replica.Config) {
 		useGates(config)
-		config.PartitionCount, config.BatchInterval = *modelNodeCount-3, 0
+		config.ObserveStage = stages.addSample
+		config.PartitionCount, config.BatchInterval = cmp.Or(*modelPartitionCount, *modelNodeCount-3), *modelBatchInterval
+		if *modelCacheLease > 0 {
+			config.Bindings = cachelease.Config{LeaseDuration: *modelCacheLease, MaxSize: 64 << 20}
+		}
 		config.LogRetention, config.SegmentSize = 64<<20, 4<<20
 		config.RecordCacheSize, config.PageSize = 64<<20, 2<<20
 		config.History, config.FlushInterval = 300*time.Millisecond, 500*time.Millisecond
 		config.InlineBudget = 16 << 30
-		config.PackLimits = packing.Limits{MaxLogRate: *modelMaxLogRate, Interval: *modelPackInterval}
+		config.PackLimits = packing.Limits{
+			MaxLogRate: *modelMaxLogRate, Interval: *modelPackInterval,
+			GuaranteedLogRate: packing.GetGuaranteedLogRate(*modelVoterBandwidth << 20),
+		}
 	}
 	runScenario(t, 1, *modelNodeCount, configure, func(s scenario) {
 		s.crashNodes(s.getSiteNodes(1), untilRemoved)
@@ -119,15 +140,18 @@ func TestScaleModel(t *testing.T) {
 			s.drawHolderPause = s.drawRemainingPause
 		}
 		load := s.startModelLoad()
-		s.runFor(time.Second)
+		load.startPauses(*modelPauseShare)
+		s.runFor(*modelWarmup)
 		requireAllWrites := func(duration time.Duration) {
 			var report loadReport
-			for range duration / time.Second {
-				report = load.measureInterval(time.Second)
+			for range duration / *modelReportInterval {
+				stages.takeSummary()
+				report = load.measureInterval(*modelReportInterval)
+				s.t.Logf("mean of each stage: %s", stages.takeSummary())
 			}
-			expected := int(0.95 * float64(*modelRate) * bookingWriteShare)
+			expected := int(0.95 * float64(*modelRate) * bookingWriteShare * modelReportInterval.Seconds())
 			s.require(report.committedCount >= expected && report.p99Latency < 250*time.Millisecond,
-				"the last second: %+v, expected at least %d commits, with a p99 under 250 ms", report, expected)
+				"the last interval: %+v, expected at least %d commits, with a p99 under 250 ms", report, expected)
 		}
 		requireAllWrites(*modelDuration)
 		if *modelFailover > 0 {
