@@ -107,6 +107,9 @@ type linkMonitor struct {
 	site    int
 	// responder is the node that has answered a ping since the last step, or zero.
 	responder atomic.Uint32
+	// isSilent says that site has missed its last ping. thirdSite is the monitor of the site that relays.
+	isSilent  atomic.Bool
+	thirdSite *linkMonitor
 
 	// targets and relays represent site and the third site in members.
 	members         *cluster.Map
@@ -115,6 +118,14 @@ type linkMonitor struct {
 	silentCount int
 	nextCheck   time.Duration
 	probation   linkProbation
+}
+
+func (n *Network) startLinkMonitors() {
+	first := &linkMonitor{network: n, site: (n.self.Site + 1) % cluster.SiteCount}
+	second := &linkMonitor{network: n, site: (n.self.Site + 2) % cluster.SiteCount, thirdSite: first}
+	first.thirdSite = second
+	go first.run()
+	go second.run()
 }
 
 func (m *linkMonitor) run() {
@@ -176,6 +187,7 @@ func (m *linkMonitor) sendPings() {
 		return
 	}
 	m.silentCount++
+	m.isSilent.Store(true)
 	for _, target := range m.targets {
 		m.sendPing(target.ID)
 	}
@@ -185,6 +197,7 @@ func (m *linkMonitor) sendPing(id cluster.NodeID) {
 	m.network.Go(id, ClassControl, methodProbeLink, new(linkProbe), connectTimeout, func(_ []byte, err error) {
 		if err == nil {
 			m.responder.Store(uint32(id))
+			m.isSilent.Store(false)
 		}
 	})
 }
@@ -243,10 +256,9 @@ func (m *linkMonitor) awaitAnySuccess(count int, timeout time.Duration, attempt 
 // checkReturn selects the direct path once it has passed its probation, or as soon as the detour is of no use.
 // A dial through a relay costs a handshake, which a site that is down must not cause.
 func (m *linkMonitor) checkReturn() {
-	// The first pings on the detour wait for its handshakes.
-	const silentCountOfCheck, maxSilentCount = 3, 8
+	const silentCountOfCheck = 3
 	isUp := m.isDirectPathUp(connectTimeout / 2)
-	isUseless := isUp && m.silentCount >= maxSilentCount || m.silentCount >= silentCountOfCheck && !m.isDetourUp()
+	isUseless := isUp && m.isDetourSilent() || m.silentCount >= silentCountOfCheck && !m.isDetourUp()
 	switch {
 	case m.probation.recordCheck(clock.GetUptime(), isUp):
 		m.changeRoute(false, false)
@@ -257,6 +269,14 @@ func (m *linkMonitor) checkReturn() {
 		// A direct dial may have finished just as the route changed.
 		m.network.applyRoute(m.site, true)
 	}
+}
+
+// isDetourSilent reports whether a working direct path is better than the detour, even in its probation.
+func (m *linkMonitor) isDetourSilent() bool {
+	// At minSilentCount every target has missed a ping. The first pings on a detour wait
+	// for its handshakes, so that suffices only if the third site itself is silent too.
+	const minSilentCount, maxSilentCount = 2, 8
+	return m.silentCount >= maxSilentCount || m.silentCount >= minSilentCount && m.thirdSite.isSilent.Load()
 }
 
 func (m *linkMonitor) changeRoute(isRelayed, isOldPathDown bool) {

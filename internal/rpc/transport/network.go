@@ -98,11 +98,7 @@ func New(config Config) (*Network, error) {
 	for site := range cluster.SiteCount {
 		n.setRoute(site, false)
 	}
-	for site := range cluster.SiteCount {
-		if site != n.self.Site {
-			go (&linkMonitor{network: n, site: site}).run()
-		}
-	}
+	n.startLinkMonitors()
 	go n.acceptConnections()
 	return n, nil
 }
