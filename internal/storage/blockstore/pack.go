@@ -34,6 +34,32 @@ const (
 	delayHalfLife   = 4 * time.Second
 )
 
+// A delegate adds two hops and the queues of its machine to a commit. So the writer sends every copy itself,
+// for up to maxDirectPackRate bytes of packs per second. The rest of its link is for lookups and leases.
+const (
+	maxDirectPackRate = 6 << 20
+	maxDirectBurst    = 250 * time.Millisecond
+)
+
+// directBudget bounds the rate of the packs that their writer replicates. The zero value is ready.
+type directBudget struct {
+	mutex sync.Mutex
+	// idleAt is the time at which the bytes so far have been sent at maxDirectPackRate.
+	idleAt time.Duration
+}
+
+// trySpend charges size bytes if they fit.
+func (b *directBudget) trySpend(now time.Duration, size uint32) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	idleAt := max(b.idleAt, now) + time.Duration(size)*time.Second/maxDirectPackRate
+	if idleAt > now+maxDirectBurst {
+		return false
+	}
+	b.idleAt = idleAt
+	return true
+}
+
 // packGroups holds the placement groups of one node's packs. It is safe for concurrent use.
 type packGroups struct {
 	mutex  sync.Mutex
@@ -158,13 +184,12 @@ func findSparingSites(m *cluster.Map) (sparesSite [cluster.SiteCount]bool) {
 	return sparesSite
 }
 
-// WritePack is Write for the values of transactions that are about to be ordered. The writer is an
-// executor, whose link has no room for every copy, so the block's target in its site sends the others.
+// WritePack is Write for the values of transactions that are about to be ordered.
 // The caller bounds the bytes in flight.
 func (s *Store) WritePack(ctx context.Context, data []byte, deadline object.Timestamp) (object.Extent, error) {
 	startedAt := clock.GetUptime()
 	id, group := s.packGroups.startWrite(startedAt, s.config.Cluster.GetMap(), s.config.Self, deadline)
-	extent, err := s.encodeAndWrite(ctx, id, data, OriginCommit, s.delegateReplication)
+	extent, err := s.encodeAndWrite(ctx, id, data, OriginCommit, s.replicatePack)
 	now := clock.GetUptime()
 	latency := now - startedAt
 	if err != nil {
@@ -174,8 +199,32 @@ func (s *Store) WritePack(ctx context.Context, data []byte, deadline object.Time
 	return extent, err
 }
 
-// delegateReplication replicates the block itself if the delegate fails or is silent. One that
-// is only slow replaces its late holders itself, and a second replication would wait for the same ones.
+// replicatePack delegates beyond the directBudget, and until the writer has its connections to the holders.
+// A node dials few peers at a time, so the delegates share the handshakes of the first packs.
+func (s *Store) replicatePack(ctx context.Context, request writeRequest) error {
+	write := newReplication(s, request)
+	if write.connectToHolders() && s.directBudget.trySpend(clock.GetUptime(), request.Length) {
+		return write.run(ctx)
+	}
+	return s.delegateReplication(ctx, request)
+}
+
+// connectToHolders dials the first two candidates of each site, and reports whether all those dials have ended.
+func (w *replication) connectToHolders() (isReady bool) {
+	isReady = true
+	for site, candidates := range w.candidates {
+		for _, node := range candidates[:min(len(candidates), 2)] {
+			if network := w.store.config.Network; !w.isSiteEvicted[site] && w.store.peers.IsLive(node) {
+				network.Connect(node.ID, transport.ClassBulk)
+				isReady = isReady && !network.IsDialing(node.ID, transport.ClassBulk)
+			}
+		}
+	}
+	return isReady
+}
+
+// delegateReplication lets the block's target in this site send the other copies. It replicates the block itself if that
+// delegate fails or is silent. One that is only slow replaces its late holders, and a second replication would wait for the same ones.
 func (s *Store) delegateReplication(ctx context.Context, request writeRequest) error {
 	m := s.config.Cluster.GetMap()
 	isTarget := getTargetFilter(m)

@@ -97,8 +97,9 @@ type Store struct {
 	// The admissions bound the requests that this node serves.
 	delegations, checks *Admission
 	// writeSlots bounds the blocks that this node is replicating.
-	writeSlots chan struct{}
-	packGroups packGroups
+	writeSlots   chan struct{}
+	packGroups   packGroups
+	directBudget directBudget
 	// copyLatency is a moving average, in nanoseconds, of the time to store a copy.
 	copyLatency atomic.Int64
 	// hedgeBudget grows only with prompt reads, so hedges stop when the whole tier is slow.

@@ -100,8 +100,13 @@ func (s *Store) encodeAndWrite(
 
 // replicateBlock returns once the block satisfies I1.
 func (s *Store) replicateBlock(ctx context.Context, request writeRequest) error {
-	write := replication{store: s, request: request}
-	return write.run(ctx)
+	return newReplication(s, request).run(ctx)
+}
+
+func newReplication(s *Store, request writeRequest) *replication {
+	w := &replication{store: s, request: request, pending: make(map[*cluster.Node]time.Time)}
+	w.replies = make(chan reply, w.rankCandidates())
+	return w
 }
 
 // replication is the state of one Write.
@@ -167,9 +172,6 @@ func (w *replication) getFailure() error {
 }
 
 func (w *replication) run(ctx context.Context) error {
-	nodeCount := w.rankCandidates()
-	w.pending = make(map[*cluster.Node]time.Time)
-	w.replies = make(chan reply, nodeCount)
 	ticker := time.NewTicker(2 * probeDelay)
 	defer ticker.Stop()
 	w.lastErr = object.ErrUnavailable
