@@ -36,6 +36,7 @@ var (
 	modelPauseShare     = flag.Float64("model.pause-share", 0, "share of the time for which each node pauses, up to 30 ms at a time")
 	modelCacheLease     = flag.Duration("model.cache-lease", 0, "lease of a cache that acknowledges invalidations as late as that")
 	modelWarmup         = flag.Duration("model.warmup", time.Second, "time from the start of the load to the first measurement")
+	modelWarmupShare    = flag.Float64("model.warmup-share", 1, "share of the writes that is offered until then")
 	modelReportInterval = flag.Duration("model.report-interval", time.Second, "time that one report covers")
 )
 
@@ -75,13 +76,18 @@ func (s scenario) startModelLoad() *bookingLoad {
 	lookupRate := *modelRate / len(executors)
 	packetRate := min(lookupRate, lookupPacketRate)
 	var dueWriteCount, duePacketCount float64
+	warmupEnd := s.now + *modelWarmup
 	var step func()
 	step = func() {
 		if load.isStopped {
 			return
 		}
 		s.schedule(time.Second/stepsPerSecond, step)
-		dueWriteCount += float64(*modelRate) * bookingWriteShare / stepsPerSecond
+		writeCount := float64(*modelRate) * bookingWriteShare / stepsPerSecond
+		if s.now < warmupEnd {
+			writeCount *= *modelWarmupShare
+		}
+		dueWriteCount += writeCount
 		for ; dueWriteCount >= 1; dueWriteCount-- {
 			t := load.newModelTransaction()
 			holders.bindKey(t.Mutations[0].Key)
