@@ -117,6 +117,7 @@ func newFileSystem(config *Config, v *volume.Volume, device *os.File) (*fileSyst
 	if err != nil {
 		return nil, err
 	}
+	fs.server.EnableAdmission(names.isKnownDirectoryLookup)
 	fs.cache = kernelcache.New(fs.nodes, kernelcache.Config{
 		Context: v.Store.Context, Client: v.Store.Client, Kernel: fs.server, BackgroundMutex: &v.Store.BackgroundMutex,
 		MountPoint: fs.mountPoint, DeviceNumber: fs.deviceNumber,

@@ -58,6 +58,13 @@ func (fs *nameServer) lookup(r *request) error {
 	return fusedevice.Suspended
 }
 
+// isKnownDirectoryLookup reports whether r revalidates a directory of the volume, which needs no lock in the kernel.
+func (fs *nameServer) isKnownDirectoryLookup(r *request) bool {
+	name, _ := fusedevice.CutName(fusedevice.GetPayload[fuse.InHeader](r))
+	known, err := fs.nodes.GetKnownName(r.Pid, r.NodeId, name)
+	return err == nil && known.Child != nil && known.Child.IsVolumeDirectory()
+}
+
 // startLookup is the first run of a lookup that can be suspended.
 func (fs *nameServer) startLookup(r *request, known *kernelcache.KnownName) error {
 	parent, directoryKey, name := known.Parent, known.Directory.Key, known.Name

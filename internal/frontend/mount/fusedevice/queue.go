@@ -44,10 +44,10 @@ type threadRecord struct {
 	laterLookupCount uint8
 	// isReported says that startedAt is from Request.ReportWait, and hasLock that a later lookup was in nodeID.
 	isReported, hasLock bool
-	// isRefused says that the latest lookup failed with EBUSY.
-	isRefused            bool
-	nodeID               uint64
-	startedAt, repliedAt time.Duration
+	// isRefused says that the latest lookup failed with EBUSY, and hasFoundDirectory that it found a directory.
+	isRefused, hasFoundDirectory bool
+	nodeID                       uint64
+	startedAt, repliedAt         time.Duration
 }
 
 // isWaitOf reports whether r, which arrived at arrivedAt, needed the lock that t waits for.
@@ -147,8 +147,16 @@ func (q *queueEstimator) recordThread(r *Request, errno unix.Errno, now time.Dur
 		next.laterLookupCount++
 		next.hasLock = next.hasLock || next.nodeID == r.NodeId
 	}
-	next.repliedAt, next.isRefused = now, isFirstRefusal
+	next.repliedAt, next.isRefused, next.hasFoundDirectory = now, isFirstRefusal, hasFoundDirectory
 	thread.threadRecord = next
+}
+
+// isInsidePath reports whether the thread's latest request was a lookup that found a directory.
+func (q *queueEstimator) isInsidePath(threadID uint32) bool {
+	thread := &q.threads[threadID%queueSlotCount]
+	thread.mutex.Lock()
+	defer thread.mutex.Unlock()
+	return thread.threadID == threadID && thread.hasFoundDirectory
 }
 
 func (i *inodeRecord) recordReply(lockID uint64, r *Request, errno unix.Errno, now time.Duration) {

@@ -45,6 +45,8 @@ type reader struct {
 	// during a backlog, and leave when the queue is empty.
 	isPoller     bool
 	backlogCount int
+	// busyCount counts the requests since the reader last found the queue empty.
+	busyCount int
 	// meanWait is a moving average of the time that the queue stays empty.
 	meanWait time.Duration
 	// lastThreadID made the latest request, and isThreadRepeated says that it made the
@@ -61,6 +63,7 @@ func (r *reader) recordRequest(threadID uint32) (hasBacklog bool) {
 	threadID = cmp.Or(threadID, r.lastThreadID)
 	r.lastThreadID, r.isThreadRepeated, r.isStreaming = threadID, threadID == r.lastThreadID, false
 	r.backlogCount++
+	r.busyCount++
 	hasBacklog = r.backlogCount > backlogLength || r.backlogCount > 1 && !r.isThreadRepeated
 	if hasBacklog {
 		r.backlogCount = 0
@@ -93,6 +96,7 @@ type Server struct {
 	backgroundCount atomic.Uint64
 	queues          queueEstimator
 	readLocks       [maxReaders + 1]readLock
+	admission       admissionQueue
 	pause           pauseState
 	latencies       latencyRecorder
 
@@ -197,7 +201,7 @@ func (s *Server) addReader() {
 func (s *Server) releaseReader(request *Request) {
 	released := request.reader
 	request.reader = nil
-	if released.isPoller {
+	if released.isPoller || !s.admission.isEmpty() {
 		s.assignReader(released)
 		return
 	}
@@ -240,11 +244,14 @@ func (s *Server) getSpinTime(current *reader) time.Duration {
 	return spinTime
 }
 
-// readMessage returns EAGAIN to a reader that is no longer needed, and ENODEV
-// after the end of the connection or Stop.
+// readMessage returns EAGAIN instead of waiting if the reader is not the poller or a request is
+// postponed, and ENODEV after the end of the connection or Stop.
 func (s *Server) readMessage(current *reader) (int, unix.Errno) {
 	for emptyAt := time.Duration(0); !s.isStopping.Load() || s.kernelCallCount.Load() > 0; {
 		length, errno := s.readDevice(current)
+		if errno == unix.EAGAIN {
+			current.busyCount = 0
+		}
 		switch {
 		case errno == unix.EINTR || errno == unix.ENOENT:
 		case errno != unix.EAGAIN:
@@ -252,6 +259,8 @@ func (s *Server) readMessage(current *reader) (int, unix.Errno) {
 				current.meanWait += (min(clock.Now()-emptyAt, 4*spinTime) - current.meanWait) / 16
 			}
 			return int(length), errno
+		case !s.admission.isEmpty():
+			return 0, errno
 		case emptyAt == 0 && s.getSpinTime(current) > 0:
 			emptyAt, current.backlogCount = clock.Now(), 0
 		case emptyAt != 0 && clock.Now()-emptyAt < s.getSpinTime(current):
@@ -272,26 +281,39 @@ func (s *Server) readMessage(current *reader) (int, unix.Errno) {
 // receiveRequest returns false after it has ended the goroutine's reading.
 func (s *Server) receiveRequest(request *Request) bool {
 	current := request.reader
-	length, errno := s.readMessage(current)
-	switch {
-	case errno == 0:
-		if current.recordRequest((*fuse.InHeader)(unsafe.Pointer(current.buffer)).Pid) {
-			s.addReader()
+	for !s.admission.isAdmissionDue() || !s.admission.tryAdmit(request) {
+		length, errno := s.readMessage(current)
+		switch {
+		case errno == 0:
+			if current.recordRequest((*fuse.InHeader)(unsafe.Pointer(current.buffer)).Pid) {
+				s.addReader()
+			}
+			request.takeMessage(length)
+			if request.reader == nil || !s.tryPostpone(request) {
+				return true
+			}
+		case s.admission.tryAdmit(request):
+			return true
+		case !current.isPoller:
+			s.releaseReader(request)
+			return false
+		case errno != unix.EAGAIN:
+			request.reader = nil
+			s.endReading(errno)
+			return false
 		}
-		request.takeMessage(length)
-		return true
-	case !current.isPoller:
-		s.releaseReader(request)
-	default:
-		request.reader = nil
-		// A read gets ECONNABORTED if the connection ends after it has taken a request.
-		if errno != unix.ENODEV && errno != unix.ECONNABORTED {
-			s.stopWithError(fmt.Errorf("read %s: %w", devicePath, errno))
-		}
-		close(s.stopped)
-		s.abortWaitingCalls()
 	}
-	return false
+	return true
+}
+
+// endReading takes the error of the poller's last read.
+func (s *Server) endReading(errno unix.Errno) {
+	// A read gets ECONNABORTED if the connection ends after it has taken a request.
+	if errno != unix.ENODEV && errno != unix.ECONNABORTED {
+		s.stopWithError(fmt.Errorf("read %s: %w", devicePath, errno))
+	}
+	close(s.stopped)
+	s.abortWaitingCalls()
 }
 
 // takeMessage moves the message out of the read buffer.
