@@ -101,7 +101,7 @@ func (c *recordCache) extendValidity(e *endpoint, needed time.Duration) time.Dur
 		return min(needed+transitTime, object.MaxRemoteValidity)
 	}
 	// A validity that has ended when it arrives makes the open and each read of a file ask again.
-	if longest := min(c.commitLatency.get(clock.Now())/commitLatencyDivisor, object.MaxRemoteValidity); longest > max(needed+transitTime, object.MaxValidity) {
+	if longest := min(c.commitLatency.get(clock.Now())/commitLatencyDivisor, object.MaxRemoteValidity); longest > object.MaxValidity {
 		return min(max(needed+transitTime, 3*roundTrip), longest)
 	}
 	return min(needed+transitTime, object.MaxValidity)

@@ -18,6 +18,7 @@ func TestValidityOfAFileIsLongOnlyWhileCommitsAreSlow(t *testing.T) {
 		{25 * ms, 0, object.MaxValidity},
 		{25 * ms, 60 * ms, object.MaxValidity},
 		{25 * ms, 200 * ms, 50 * ms},
+		{45 * ms, 200 * ms, 50 * ms},
 		{25 * ms, 400 * ms, 75 * ms},
 		{65 * ms, 2000 * ms, object.MaxRemoteValidity},
 	} {
