@@ -143,8 +143,7 @@ func (m *testMount) expectDistinctAppendOffsets(t *testing.T, logs ...*os.File) 
 	for _, log := range logs {
 		must(log.WriteString("x"))
 	}
-	check(t, m.process.Signal(unix.SIGSTOP))
-	must(unix.Wait4(m.process.Pid, nil, unix.WUNTRACED, nil))
+	m.pauseProcess()
 	for _, log := range logs {
 		go func() {
 			runtime.LockOSThread()

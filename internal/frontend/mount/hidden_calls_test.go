@@ -14,8 +14,7 @@ import (
 
 // stopUntilTimeout keeps the mount from polling. It resumes the mount after 10 s, or at the end of the test.
 func (m *testMount) stopUntilTimeout(t *testing.T) (resume func()) {
-	check(t, m.process.Signal(unix.SIGSTOP))
-	must(unix.Wait4(m.process.Pid, nil, unix.WUNTRACED, nil))
+	m.pauseProcess()
 	resume = func() { _ = m.process.Signal(unix.SIGCONT) }
 	timer := time.AfterFunc(10*time.Second, resume)
 	t.Cleanup(func() {

@@ -129,7 +129,7 @@ func TestClosedLockIsFreeAlthoughItsMountIsLate(t *testing.T) {
 	holder, successor := a.open("f", unix.O_RDONLY), b.open("f", unix.O_RDONLY)
 	check(t, flock(holder, unix.LOCK_EX))
 	expectErrno(t, "lock before the close", flock(successor, unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
-	check(t, a.process.Signal(unix.SIGSTOP))
+	a.pauseProcess()
 	resumed := make(chan error)
 	time.AfterFunc(700*time.Millisecond, func() { resumed <- a.process.Signal(unix.SIGCONT) })
 	check(t, errors.Join(holder.Close(), flock(successor, unix.LOCK_EX|unix.LOCK_NB), <-resumed))
@@ -175,7 +175,7 @@ func TestClosedLockIsFreeBehindManyReleases(t *testing.T) {
 		check(t, unix.Mount("tmpfs", a.directory, "tmpfs", 0, ""))
 		defer func() { check(t, unix.Unmount(a.directory, 0)) }()
 	}
-	check(t, a.process.Signal(unix.SIGSTOP))
+	a.pauseProcess()
 	for _, opened := range append(others, holder) {
 		check(t, opened.Close())
 	}

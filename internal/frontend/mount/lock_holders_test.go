@@ -18,7 +18,7 @@ func TestChildInAnotherProcessGroupIsFenced(t *testing.T) {
 	input, output := must(job.StdinPipe()), bufio.NewReader(must(job.StdoutPipe()))
 	check(t, job.Start())
 	check(t, getError(output.ReadString('\n')))
-	check(t, a.process.Signal(unix.SIGSTOP))
+	a.pauseProcess()
 	successor := b.open("lock", unix.O_RDWR)
 	check(t, flock(successor, unix.LOCK_EX))
 	check(t, successor.Close())

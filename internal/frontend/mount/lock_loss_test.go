@@ -15,7 +15,7 @@ import (
 
 // takeOverLock pauses m until a descriptor of other holds the lock of name, and returns that descriptor.
 func (m *testMount) takeOverLock(other *testMount, name string) *os.File {
-	check(m.t, m.process.Signal(unix.SIGSTOP))
+	m.pauseProcess()
 	defer func() { check(m.t, m.process.Signal(unix.SIGCONT)) }()
 	successor := other.open(name, unix.O_RDWR)
 	check(m.t, flock(successor, unix.LOCK_EX))
@@ -84,7 +84,7 @@ func TestReadUnderExpiredLeaseSucceedsIfNobodyTookTheLock(t *testing.T) {
 	m.write("f", "old")
 	holder := m.open("f", unix.O_RDWR)
 	check(t, flock(holder, unix.LOCK_EX))
-	check(t, m.process.Signal(unix.SIGSTOP))
+	m.pauseProcess()
 	time.Sleep(timeouts.LockSessionLease)
 	check(t, m.process.Signal(unix.SIGCONT))
 	expectRead(t, holder, 0, 3, "old")

@@ -32,7 +32,7 @@ func TestNarrowerCredentialTakesOverAndFencesPausedHolder(t *testing.T) {
 	restricted := startRestrictedMount(t, m.prefix, false)
 	paused, successor := m.open("d/f", unix.O_RDWR), restricted.open("d/f", unix.O_RDWR)
 	check(t, flock(paused, unix.LOCK_EX))
-	check(t, m.process.Signal(unix.SIGSTOP))
+	m.pauseProcess()
 	check(t, flock(successor, unix.LOCK_EX))
 	writeAt(t, successor, 0, "current")
 	check(t, successor.Close())

@@ -100,7 +100,7 @@ func TestLockIsNotTakenBackAfterOtherHolderHasFreedIt(t *testing.T) {
 	a.write("lock", "")
 	check(t, flock(a.open("lock", unix.O_RDWR), unix.LOCK_EX))
 	successor := b.open("lock", unix.O_RDWR)
-	check(t, a.process.Signal(unix.SIGSTOP))
+	a.pauseProcess()
 	check(t, errors.Join(flock(successor, unix.LOCK_EX), flock(successor, unix.LOCK_UN), a.process.Signal(unix.SIGCONT)))
 	expectErrno(t, "mkdir", os.Mkdir(a.getPath("late"), 0o755), unix.ENOLCK)
 }
@@ -110,7 +110,7 @@ func TestLockIsNotTakenBackAfterItWasReportedFree(t *testing.T) {
 	a.write("lock", "")
 	check(t, lockBytes(a.open("lock", unix.O_RDWR), unix.F_WRLCK, 0, 0))
 	observer := b.open("lock", unix.O_RDWR)
-	check(t, a.process.Signal(unix.SIGSTOP))
+	a.pauseProcess()
 	defer func() { check(t, a.process.Signal(unix.SIGCONT)) }()
 	waitUntil(t, "the lock is reported free", func() bool {
 		query := unix.Flock_t{Type: unix.F_WRLCK}

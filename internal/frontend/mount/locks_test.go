@@ -128,7 +128,7 @@ func TestPausedHolderLosesLockAndItsWritesAreRefused(t *testing.T) {
 	a.write("f", "initial")
 	paused, successor := a.open("f", unix.O_RDWR), b.open("f", unix.O_RDWR)
 	check(t, flock(paused, unix.LOCK_EX))
-	check(t, a.process.Signal(unix.SIGSTOP))
+	a.pauseProcess()
 	check(t, flock(successor, unix.LOCK_EX))
 	writeAt(t, successor, 0, "current")
 	check(t, successor.Close())

@@ -63,8 +63,7 @@ func sendOnSharedPages(t *testing.T, a, b *testMount, onStall func(*os.File)) (o
 	inputs, third := []*os.File{b.open(name, unix.O_RDONLY), b.open(name, unix.O_RDONLY)}, b.open(name, unix.O_RDONLY)
 	var receivers []*os.File
 	var threadIDs []int
-	check(t, b.process.Signal(unix.SIGSTOP))
-	must(unix.Wait4(b.process.Pid, nil, unix.WUNTRACED, nil))
+	b.pauseProcess()
 	for _, input := range inputs {
 		sockets, started := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)), make(chan int)
 		for err := error(nil); err == nil; {

@@ -18,7 +18,7 @@ func TestStoppingMountKeepsUnlinkedFileThatIsOpenElsewhere(t *testing.T) {
 	a.runShell("printf record > f; printf own > g")
 	reader := b.open("f", unix.O_RDONLY)
 	// While it is stopped, the reader's mount cannot add its hold.
-	check(t, b.process.Signal(unix.SIGSTOP))
+	b.pauseProcess()
 	a.runShell("rm f g")
 	check(t, a.process.Signal(unix.SIGTERM))
 	var exit unix.Siginfo

@@ -40,8 +40,7 @@ print(os.getpid()); signal.sigwait([signal.SIGTERM]); os._exit(0)`, other.getPat
 	config, done := Config{Client: clienttest.New(t), Logger: slog.Default(), mountPoint: t.TempDir()}, make(chan error, 1)
 	go func() { done <- supervisor.Run(ctx, config.getSupervision(), newWorker, func() {}) }()
 	workerID := must(strconv.Atoi(strings.TrimSpace(must(bufio.NewReader(output).ReadString('\n')))))
-	check(t, other.process.Signal(unix.SIGSTOP))
-	check(t, unix.Waitid(unix.P_PID, other.process.Pid, new(unix.Siginfo), unix.WSTOPPED|unix.WNOWAIT, nil))
+	other.pauseProcess()
 	cancel()
 	waitUntil(t, "the worker's exit sleeps", func() bool { return callers.IsExitBlocked(uint32(workerID)) })
 	// The supervisor notices that after 0.4 s.

@@ -117,7 +117,7 @@ func TestTransferWaitsForStoppedMount(t *testing.T) {
 		a.write(name, "free")
 		opened := []*os.File{b.open(name, unix.O_RDONLY), b.open(name, unix.O_RDONLY)}
 		transferCall(readBySendfile).expectContent(t, opened[0], 0, "free")
-		check(t, b.process.Signal(unix.SIGSTOP))
+		b.pauseProcess()
 		a.patch(name, 0, "SOLD")
 		time.AfterFunc(100*time.Millisecond, func() { _ = b.process.Signal(unix.SIGCONT) })
 		if must(unix.FcntlInt(opened[index].Fd(), unix.F_GETFL, 0))&unix.O_DIRECT == 0 {
