@@ -96,8 +96,10 @@ type pageRead struct {
 	version *fstree.Record
 	// notedVersion is set before the node's readers learn of it.
 	notedVersion atomic.Pointer[clientcore.Object]
-	// concurrentReads were unanswered at some time during this one. pages.mutex guards it, and the reply clears it.
+	// concurrentReads were in pages.reads at some time during this one. pages.mutex guards it, and finish clears it.
 	concurrentReads []*pageRead
+	// lastEarlierHandleID is the last ID at the arrival. The kernel drops the pages before any later open returns.
+	lastEarlierHandleID uint64
 	// validUntil is zero if the content has no lease.
 	validUntil, repliedAt time.Duration
 	// lastHandleID is at least the ID of each descriptor that was open at the reply.
@@ -116,11 +118,7 @@ type pageRead struct {
 
 // ReadPages answers request, which fills the page cache. finish must follow the reply, even after an error.
 func (c *Cache) ReadPages(r Caller, open *OpenFile, request *readpass.Read, source PageSource) (data []byte, finish func(), err error) {
-	read := &pageRead{
-		Range: request.Range, cache: c, node: open.Node, pages: open.Node.getPages(),
-		handle: open, read: *request, source: source, threadID: r.GetThreadID(), hasDirectFlag: request.HasDirectFlag,
-	}
-	read.pages.addRead(read)
+	read := c.beginPageRead(open, request, source)
 	err = read.fillReply(r)
 	if err == nil {
 		err = read.waitForOtherContent(r)
@@ -138,6 +136,15 @@ func (c *Cache) ReadPages(r Caller, open *OpenFile, request *readpass.Read, sour
 		read.pages.addHolder(read.threadID)
 	}
 	return data, func() { read.finish(isServed, replyEnd) }, err
+}
+
+func (c *Cache) beginPageRead(open *OpenFile, request *readpass.Read, source PageSource) *pageRead {
+	read := &pageRead{
+		Range: request.Range, cache: c, node: open.Node, pages: open.Node.getPages(), lastEarlierHandleID: c.nodes.getLastID(),
+		handle: open, read: *request, source: source, threadID: request.Caller.GetThreadID(), hasDirectFlag: request.HasDirectFlag,
+	}
+	read.pages.addRead(read)
+	return read
 }
 
 func (c *pageCache) addRead(read *pageRead) {
@@ -218,9 +225,10 @@ func (p *pageRead) noteSharedPages(version *clientcore.Object, mayUsePages map[*
 	p.pages.mutex.Lock()
 	concurrentReads := p.concurrentReads
 	p.pages.mutex.Unlock()
-	// No drop for this read has reached their pages, so the call may use both.
+	// No drop for this read has reached their pages, so the call may use both, unless its open has dropped them.
+	// That is possible because finish may run long after the reply.
 	for _, other := range concurrentReads {
-		if otherVersion := other.notedVersion.Load(); otherVersion != nil {
+		if otherVersion := other.notedVersion.Load(); otherVersion != nil && p.handle.ID <= other.lastEarlierHandleID {
 			p.handle.pass.NoteSharedPages(otherVersion, other.End, true)
 		}
 	}
