@@ -57,12 +57,12 @@ func TestUnlockEndsFenceOfLockThatWasLostInCrash(t *testing.T) {
 		check(t, lockBytes(holder, unix.F_WRLCK, 2*index, 1))
 	}
 	m.crashWorkerWithLostWrite()
-	check(t, lockBytes(holder, unix.F_UNLCK, 0, 1))
+	expectErrno(t, "unlock", lockBytes(holder, unix.F_UNLCK, 0, 1), unix.EIO)
 	m.handOver()
-	check(t, flock(holder, unix.LOCK_UN))
-	check(t, lockBytes(holder, unix.F_UNLCK, 0, 18))
+	expectErrno(t, "unlock", flock(holder, unix.LOCK_UN), unix.EIO)
+	expectErrno(t, "unlock", lockBytes(holder, unix.F_UNLCK, 0, 18), unix.EIO)
 	m.crashWorker()
 	expectErrno(t, "mkdir while byte 18 is locked", os.Mkdir(m.getPath("d"), 0o755), unix.ENOLCK)
-	check(t, lockBytes(holder, unix.F_UNLCK, 18, 0))
+	expectErrno(t, "unlock", lockBytes(holder, unix.F_UNLCK, 18, 0), unix.EIO)
 	check(t, os.Mkdir(m.getPath("d"), 0o755))
 }

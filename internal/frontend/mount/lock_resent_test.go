@@ -17,7 +17,12 @@ func TestUnlockDuringCrashEndsFence(t *testing.T) {
 }
 
 func TestUnlockOfLaterRangeSucceedsDuringCrash(t *testing.T) {
-	check(t, unlockDuringCrash(t, 1))
+	const sqlitePendingByte = 1 << 30
+	check(t, unlockDuringCrash(t, sqlitePendingByte))
+}
+
+func TestUnlockOfRecordDuringCrashReportsDroppedWrite(t *testing.T) {
+	expectErrno(t, "unlock", unlockDuringCrash(t, 1), unix.EIO)
 }
 
 // unlockDuringCrash returns the result of the unlock of the bytes from start on, and expects that it ends the fence.

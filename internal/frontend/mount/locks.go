@@ -53,8 +53,7 @@ func (fs *fileServer) setLock(r *request) error {
 	input := fusedevice.GetInput[fuse.LkIn](r)
 	if open, err := fs.nodes.GetFile(input.Fh); err == nil && input.Lk.Typ == unix.F_UNLCK {
 		if lost, isLost := open.Descriptor.(*volume.LostDescriptor); isLost {
-			lost.Unlock(input)
-			return nil
+			return lost.Unlock(input)
 		}
 	}
 	h, fileID, err := fs.prepareLockCall(r, input)

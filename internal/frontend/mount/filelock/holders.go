@@ -28,6 +28,8 @@ type lockHolder struct {
 	releaser atomic.Pointer[process]
 	// dropCause is set if a release has dropped writes, until an unlock has reported that.
 	dropCause atomic.Pointer[error]
+	// drops has the arguments of Fence.RecordDrop since the latest unlock. Manager.mutex guards it.
+	drops []func() bool
 	// isClosed says that the last close has happened. lockedFile.mutex guards it.
 	isClosed bool
 	// isOfFormerMount says that the descriptor is on another device, whose file of records names the lock.

@@ -32,6 +32,8 @@ type writer struct {
 // dataLoss is the failure of one write buffer.
 type dataLoss struct {
 	cause error
+	// isReported says that a call on the descriptor whose Handle.loss this is has returned cause.
+	isReported atomic.Bool
 	// record is the entry in lossTable.unsynced while the loss is in lossTable.unseenLosses.
 	record *atomic.Uint64
 }
@@ -47,17 +49,27 @@ func (f *File) addWriter(added writer) {
 
 // recordLoss precedes the dropping of f.WriteBuffer. It requires f.mutex.
 func (f *File) recordLoss(cause error) {
-	f.volume.losses.ranges.Lose(f.changedRanges, f.WriteBuffer != nil && f.WriteBuffer.Fence.IsLost())
+	isLockLost := f.WriteBuffer != nil && f.WriteBuffer.Fence.IsLost()
+	f.volume.losses.ranges.Lose(f.changedRanges, isLockLost)
+	var losses []*dataLoss
 	for _, lost := range f.writers {
 		lost.handle.setLoss(cause)
+		losses = append(losses, lost.handle.loss.Load())
 	}
 	if f.isPending() {
 		f.failure = cause
 		f.volume.mutex.Lock()
 		for _, h := range f.Handles {
-			h.setLoss(cause)
+			if h.setLoss(cause); fstree.CanChangeFile(h.flags) {
+				losses = append(losses, h.loss.Load())
+			}
 		}
 		f.volume.mutex.Unlock()
+	}
+	if isLockLost {
+		f.WriteBuffer.Fence.RecordDrop(func() bool {
+			return !slices.ContainsFunc(losses, func(loss *dataLoss) bool { return !loss.isReported.Load() })
+		})
 	}
 	if f.isPending() || len(f.writers) > 0 {
 		f.publishLoss(cause)
@@ -100,6 +112,7 @@ func (h *Handle) setLoss(cause error) {
 // not clear the loss, because the caller may never see the result (H30).
 func (h *Handle) reportLoss() error {
 	if loss := h.loss.Load(); loss != nil {
+		loss.isReported.Store(true)
 		return loss.cause
 	}
 	return nil

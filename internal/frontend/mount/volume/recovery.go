@@ -34,7 +34,9 @@ type descriptorRecord struct {
 	// told about, and isMoving that the address or locks is being written.
 	isDirty, isMoving atomic.Bool
 	// mayHaveApplied is handle.hasUnacknowledgedCommit, and is also set during a commit.
-	mayHaveApplied   atomic.Bool
+	mayHaveApplied atomic.Bool
+	// hasDroppedWrites is that of a LostDescriptor.
+	hasDroppedWrites bool
 	locks            filelock.Record
 	nodeID, fileID   uint64
 	pass             readpass.Record
@@ -66,6 +68,7 @@ func (d *descriptorRecords) allocate() (record *descriptorRecord) {
 func (d *descriptorRecords) release(record *descriptorRecord) {
 	if record != nil {
 		record.handleID.Store(0)
+		record.hasDroppedWrites = false
 		d.free = append(d.free, record)
 	}
 }
@@ -188,12 +191,13 @@ func restoreDescriptor(v *Volume, nodes *kernelcache.Table, record *descriptorRe
 		return nodes.RestoreFile(record.handleID.Load(), record.nodeID, at, record.flags, opened)
 	}
 	hasLocks := record.locks.RangeCount > 0
+	record.hasDroppedWrites = record.hasDroppedWrites || hasLocks && hasLostChanges
 	// The crash may have interrupted a synchronous write, which its caller must not repeat as if it had failed.
 	hasLostChanges = hasLostChanges || record.mayHaveApplied.Load()
 	hasLostLocks := hasLocks && (hasLostChanges || backend.IsUnlinkedKey(at.Key) || !v.Store.Locks.CanRestore(&record.locks))
 	if hasLostLocks || record.isDirty.Load() || record.isMoving.Load() {
 		lost := newLostDescriptor(v, record, &record.locks, record.fileID, record.openerThreadID)
-		lost.mayHaveApplied = record.mayHaveApplied.Load()
+		lost.mayHaveApplied, lost.hasDroppedWrites = record.mayHaveApplied.Load(), record.hasDroppedWrites
 		restore(lost)
 		return
 	}
@@ -219,6 +223,8 @@ type LostDescriptor struct {
 	removeFence    func()
 	// mayHaveApplied is that of the descriptorRecord.
 	mayHaveApplied bool
+	// hasDroppedWrites says that the crash has dropped changes that may have been made under locks.
+	hasDroppedWrites bool
 }
 
 // newLostDescriptor takes the fields of a descriptorRecord. It runs before the worker serves.
@@ -286,9 +292,12 @@ func (d *LostDescriptor) Sync(*request) error {
 	return unix.ESTALE
 }
 
-// Unlock serves a lock request of type F_UNLCK. It ends the fence once none of the lost locks remains.
-func (d *LostDescriptor) Unlock(input *fuse.LkIn) {
+// Unlock serves a lock request of type F_UNLCK. It ends the fence once none of the lost locks remains, also if it returns an error.
+func (d *LostDescriptor) Unlock(input *fuse.LkIn) (err error) {
 	d.volume.mutex.Lock()
+	if d.hasDroppedWrites && d.locks.RangeCount > 0 && filelock.CanReportLostWrites(input.Lk.Start) {
+		err = unix.EIO
+	}
 	d.locks.RemoveRange(input)
 	if d.record != nil {
 		d.record.locks = d.locks
@@ -300,6 +309,7 @@ func (d *LostDescriptor) Unlock(input *fuse.LkIn) {
 	if !hasLocks {
 		d.removeFence()
 	}
+	return err
 }
 
 // Release implements fstree.Descriptor.

@@ -84,6 +84,8 @@ func (s *StateCoder) CodeLostDescriptor(c *codec.Coder, pointer **LostDescriptor
 			locks.Locker.GroupID = int(lockGroup - 1)
 		}
 		*pointer = newLostDescriptor(s.volume, nil, &locks, fileID, openerThreadID)
+		// No format says why the locks were lost.
+		(*pointer).hasDroppedWrites = true
 	}
 	codec.Bool(c, &(*pointer).mayHaveApplied)
 	if s.format >= handoverformat.V3 {
