@@ -6,6 +6,9 @@
 
 **Fix.** When the mount moves an affected file or directory, the directories at and above its new key become affected too.
 
-**Remains.** A rename by another mount is not followed, except for the nearest directory, which is recorded by its identity.
+**Second fix.** That missed a rename by another mount, except of the nearest directory, which was recorded by its identity too. Now all directories above a change are.
+The queue takes their identities from its overlay or the cache, and reads those that neither has.
 
-**Test.** `TestSyncOfRenamedTreeReportsItsDroppedChange`.
+**Remains.** If another mount moves the tree into a directory that was not above the change, the `sync` of that directory succeeds. The records of a drop have no keys from which to follow the move.
+
+**Tests.** `TestSyncOfRenamedTreeReportsItsDroppedChange`, `TestSyncOfTreeThatOtherMountHasRenamedReportsItsDroppedChange`, and the expected failure `TestSyncOfNewParentReportsDroppedChangeOfMovedTree`.

@@ -1,6 +1,7 @@
 package writebehind
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -34,6 +35,8 @@ type admission struct {
 	bases map[string]*state
 	// directories has those of bases in which the transaction needs a reservation.
 	directories []*state
+	// ancestorIDs has the FileID of each directory above a mutated key.
+	ancestorIDs []uint64
 	// logTime is an estimate.
 	logTime        clientcore.Version
 	clusterVersion protocol.Version
@@ -171,6 +174,9 @@ func (a *admission) admit(ctx context.Context) (_ clientcore.CommitResult, err e
 		if err == nil {
 			err = a.checkBases()
 		}
+		if err == nil {
+			err = a.loadAncestorIDs(ctx)
+		}
 		isOutdated := false
 		for index := 0; err == nil && index < len(a.directories); index++ {
 			var acquiredAt time.Duration
@@ -238,6 +244,44 @@ func (a *admission) loadBases(ctx context.Context) error {
 			!a.claim.isMutated[directory.object.Key] && !slices.Contains(a.directories, directory) {
 			a.directories = append(a.directories, directory)
 		}
+	}
+	return err
+}
+
+// loadAncestorIDs sets a.ancestorIDs, by which a drop stays known in a directory that another mount renames.
+func (a *admission) loadAncestorIDs(ctx context.Context) error {
+	q := a.queue
+	var reads []clientcore.ReadRequest
+	isListed := make(map[string]bool)
+	a.ancestorIDs = nil
+	addID := func(directory *clientcore.Object) {
+		// A directory above the credential's prefix has no FileID.
+		if directory.Exists() && directory.FileID != 0 {
+			a.ancestorIDs = append(a.ancestorIDs, directory.FileID)
+		}
+	}
+	q.mutex.Lock()
+	for index := range a.mutations {
+		for key := getDirectory(a.mutations[index].Key); key != "" && !isListed[key]; key = getDirectory(key) {
+			isListed[key] = true
+			if known := cmp.Or(a.bases[key], q.overlay.findPending(key)); known != nil {
+				addID(&known.object)
+			} else {
+				reads = append(reads, clientcore.ReadRequest{Key: key})
+			}
+		}
+	}
+	q.mutex.Unlock()
+	reads = slices.DeleteFunc(reads, func(read clientcore.ReadRequest) bool {
+		cached, isFresh := q.store.GetCached(read.Key)
+		if isFresh {
+			addID(cached)
+		}
+		return isFresh
+	})
+	results, err := q.store.ReadMany(ctx, reads...)
+	for index := range results {
+		addID(&results[index])
 	}
 	return err
 }

@@ -79,13 +79,14 @@ func (s *lossSegment) addIDs(ids []uint64) {
 
 // listAffectedIDs may repeat an ID.
 func listAffectedIDs(e *evaluation) (ids []uint64) {
+	ids = slices.Clone(e.ancestorIDs)
 	isListed := make(map[string]bool)
 	for _, added := range e.steps {
 		if added.result == nil {
 			continue
 		}
 		key := added.mutation.Key
-		for _, changed := range []*state{added.result, e.bases[key], e.bases[getDirectory(key)]} {
+		for _, changed := range []*state{added.result, e.bases[key]} {
 			if changed != nil && changed.object.Exists() {
 				ids = append(ids, changed.object.FileID)
 			}
