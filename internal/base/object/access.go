@@ -92,6 +92,11 @@ func (a *Attributes) HasSameAccess(other *Attributes) bool {
 	return a.Mode == other.Mode && a.UID == other.UID && a.GID == other.GID
 }
 
+// HasOtherOwner reports whether a file that inherits from the directory a gets an owner other than root whom saved would not give it.
+func (a *Attributes) HasOtherOwner(saved *Attributes) bool {
+	return a.Mode != 0 && saved.Mode != 0 && a.UID != 0 && a.UID != saved.UID
+}
+
 // GetAccess returns only the mode and the owner.
 func (a *Attributes) GetAccess() Attributes { return Attributes{Mode: a.Mode, UID: a.UID, GID: a.GID} }
 

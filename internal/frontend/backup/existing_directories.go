@@ -61,13 +61,9 @@ func (r *restorer) planOverwrite(ctx context.Context, saved map[string]clientcor
 			if !directory.Exists() || !isOriginal {
 				continue
 			}
-			existing := &existingDirectory{access: access, extendedSize: directory.GetExtendedSize()}
-			for key := object.GetParent(directory.Key); key != r.getParent() && existing.inherited == nil; key = object.GetParent(key) {
-				if saved[key].Mode != 0 {
-					existing.inherited = new(saved[key])
-				}
+			r.existing[directory.Key] = &existingDirectory{
+				access: access, extendedSize: directory.GetExtendedSize(), inherited: r.findSavedAncestor(directory.Key, saved),
 			}
-			r.existing[directory.Key] = existing
 			_, isClosed := directory.GetExtended(placeholderAttribute)
 			if restored := r.getRestoredAccess(directory.Key, new(saved[directory.Key])); isClosed || !restored.HasSameAccess(&access) {
 				r.planClosing(directory.Key, restored.GetCommonAccess(&access))

@@ -167,10 +167,6 @@ func (m *commitMonitor) checkRestore(
 				if state[key].Version == before[key].Version {
 					allowed |= before.getFilePermissions(key, uid)
 				}
-				if state[key].Mode == 0 && allowed != 0 && state.getShownAccess(key).UID == uid {
-					// The owner of a directory that the restore keeps could replace the file.
-					allowed |= 2
-				}
 				assert.Zero(t, state.getFilePermissions(key, uid)&^allowed, "user %d, key %q\nsaved  %s\nbefore %s\nnow    %s", uid, key, saved, before, state)
 			}
 		}

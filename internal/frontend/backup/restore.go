@@ -47,6 +47,8 @@ type restorer struct {
 	// existing does not change after prepareRestore. unclosedKeys is those of its keys that await closeDirectories.
 	existing     map[string]*existingDirectory
 	unclosedKeys []string
+	// savedSources has what the files without a mode inherited, for each directory in which they would inherit another owner.
+	savedSources map[string]*clientcore.Attributes
 	// root is nil unless the restore includes the root directory.
 	root *savedRoot
 	// keptAttributes is the result of loadKeptAttributes. It is nil with mayOverwrite.
@@ -112,6 +114,7 @@ func (r *restorer) restoreEntries(ctx context.Context) (Summary, error) {
 		restored.ObjectCount++
 		restored.ObjectBytes += entry.info.Size
 		entry.key = r.mapKey(entry.key)
+		r.keepInheritedOwner(entry)
 		if object.IsDirectory(entry.key) {
 			r.directories = append(r.directories, restoredDirectory{entry.key, entry.info})
 		}
@@ -139,18 +142,19 @@ func (r *restorer) prepareRestore(ctx context.Context, input io.Reader, options 
 		err = collisions.addDestination(ctx, r.destination)
 	}
 	directories := make(map[string]clientcore.Attributes)
+	addEntry := func(entry *record) error {
+		key := r.mapKey(entry.key)
+		if object.IsDirectory(key) {
+			directories[key] = entry.info.GetAccess()
+		}
+		// An empty destination has nothing to collide with.
+		if !options.MayOverwrite {
+			return nil
+		}
+		return collisions.addKey(ctx, key)
+	}
 	if err == nil && (options.MayOverwrite || r.Selection != Selection{Prefix: header.summary.Prefix}) {
-		err = r.verifyInput(input, &header, func(entry *record) error {
-			// An empty destination has nothing to collide with.
-			if !options.MayOverwrite {
-				return nil
-			}
-			key := r.mapKey(entry.key)
-			if object.IsDirectory(key) {
-				directories[key] = entry.info.GetAccess()
-			}
-			return collisions.addKey(ctx, key)
-		})
+		err = r.verifyInput(input, &header, addEntry)
 	}
 	if err == nil && !options.MayOverwrite {
 		if err = r.checkDestination(ctx); err == nil {
@@ -160,10 +164,17 @@ func (r *restorer) prepareRestore(ctx context.Context, input io.Reader, options 
 	if err == nil {
 		err = collisions.checkCollisions(ctx, r.visitKeys)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.prepareDirectories(ctx, &header, directories)
 	}
-	return r.prepareDirectories(ctx, &header, directories)
+	if err == nil && r.rewindInput == nil && r.mayChangeInheritedOwner() {
+		// The entry of a directory may follow those of its files.
+		err = r.verifyInput(input, &header, addEntry)
+	}
+	if err == nil {
+		r.planInheritedOwners(directories)
+	}
+	return err
 }
 
 // prepareDirectories protects the restored objects before the first exists. With MayOverwrite, saved is the argument of planOverwrite.

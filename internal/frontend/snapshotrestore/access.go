@@ -38,7 +38,7 @@ func (r *restorer) loadAccessRules(saved, current, restored []clientcore.Object)
 	inherited := rules.Current
 	inherited.LimitAccess(&rules.Saved)
 	isWider := rules.Saved.Mode != 0 && (rules.Current.Mode == 0 || !inherited.HasSameAccess(&rules.Current))
-	if isWider || rules.HasRestrictions() {
+	if isWider || rules.Current.HasOtherOwner(&rules.Saved) || rules.HasRestrictions() {
 		r.accessRules = &rules
 	}
 }
