@@ -20,19 +20,24 @@ type stableProgress struct {
 	observedAt time.Duration
 }
 
+// findExecutedSlots returns the slots that have a ready executor on a live peer that satisfies isCounted.
+func (d *failureDetector) findExecutedSlots(isCounted func(*peer) bool) (slots cluster.SlotSet) {
+	for _, p := range d.peers {
+		for index := 0; d.isLive(p) && index < len(p.report.Health.Executors); index++ {
+			if health := &p.report.Health.Executors[index]; health.IsReady && isCounted(p) {
+				slots |= health.GetPartition().GetSlots()
+			}
+		}
+	}
+	return slots
+}
+
 // findStall says what keeps transactions from finishing, or returns "".
 func (r *Replica) findStall() string {
 	if r.log.knownStable > r.stableProgress.timestamp || r.log.knownStable >= r.log.demand {
 		r.stableProgress = stableProgress{r.log.knownStable, r.now}
 	}
-	var executing cluster.SlotSet
-	for _, p := range r.detector.peers {
-		for index := 0; r.detector.isLive(p) && index < len(p.report.Health.Executors); index++ {
-			if health := &p.report.Health.Executors[index]; health.IsReady {
-				executing |= health.GetPartition().GetSlots()
-			}
-		}
-	}
+	executing := r.detector.findExecutedSlots(func(*peer) bool { return true })
 	for index := range r.state.Partitions {
 		if partition := r.state.GetPartition(index); !executing.Covers(partition.GetSlots()) {
 			return fmt.Sprintf("no executor of partition %v keeps up with the log", partition)

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"tierstore.example/tierstore/internal/metadata/control"
 	"tierstore.example/tierstore/internal/metadata/stream"
 )
 
@@ -31,13 +32,28 @@ type catchUp struct {
 	appends []*raftpb.Message
 }
 
+// markAwaitedPeers sets isAwaited at each heartbeat. The stable timestamp advances without the processes that do not
+// vote, so it does not show that this site's requests wait for an executor, as they do after a crash of all its nodes.
+// The mark lasts until the peer is ready, or the first executor to catch up would get the lookups of all.
+func (t *relayTree) markAwaitedPeers() {
+	site := t.getSite(t.config.Self)
+	// An executor that had stored the whole log is ready at once, but serves only when its process has that log.
+	executed := t.detector.findExecutedSlots(func(p *peer) bool { return t.getSite(p.id) == site && !p.report.Health.IsLagUnknown })
+	for _, p := range t.detector.peers {
+		p.isAwaited = p.report != nil && slices.ContainsFunc(p.report.Health.Executors, func(health control.ExecutorHealth) bool {
+			isBehind := !health.IsReady || p.report.Health.IsLagUnknown
+			return isBehind && (p.isAwaited || !executed.Covers(health.GetPartition().GetSlots()))
+		})
+	}
+}
+
 // admitEntries reports whether p may now be sent a stream's entries after index
 // after through index through. If so it charges them, and otherwise it requests a tick.
 func (t *relayTree) admitEntries(p *peer, index int, after, through uint64) bool {
 	feed, c := t.log.feeds[index], &p.catchUps[index]
 	// If commits have stalled, they may be waiting for p.
 	horizon := t.log.highest.Add(-catchUpAge)
-	if entry := feed.GetEntry(through); entry == nil || entry.Timestamp >= horizon || t.log.knownStable < horizon {
+	if entry := feed.GetEntry(through); entry == nil || entry.Timestamp >= horizon || t.log.knownStable < horizon || p.isAwaited {
 		return true
 	}
 	if t.now < c.dueAt {

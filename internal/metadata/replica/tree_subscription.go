@@ -99,7 +99,17 @@ func (t *relayTree) getSubscription(index int, p *peer) subscription {
 	if s.isSuspect {
 		current.After = feed.GetCommitted().Index
 	}
+	if t.mustAwaitSpill(feed) {
+		current.LastIndex = feed.GetSpilledIndex()
+	}
 	return current
+}
+
+// mustAwaitSpill reports whether a restarted process that does not vote acknowledges only the entries of feed
+// that have left its memory. Its source may send the whole log faster than this disk takes it.
+func (t *relayTree) mustAwaitSpill(feed *stream.Feed) bool {
+	return !t.log.feedLag.hasReachedTarget && !t.consensus.isVoter() &&
+		t.log.getResidentSize() > t.config.GetLogLimit() && feed.GetSpilledIndex() < feed.GetCommitted().Index
 }
 
 // followParent makes the parent or the sibling the source of a feed, and reports whether either can be.
