@@ -47,13 +47,23 @@ func (t *relayTree) markAwaitedPeers() {
 	}
 }
 
+// mayStallCommits reports whether commits of a stream can wait for p: as a member of the roster, or as one of the five voters
+// with the most entries. Any other transfer stays paced during a stall, which it may have caused and would prolong.
+func (t *relayTree) mayStallCommits(p *peer, index int) bool {
+	if p.report == nil || t.state.IsActive(p.id) {
+		return true
+	}
+	quorumIndex, hasQuorum := t.consensus.getQuorumIndex(index)
+	return !hasQuorum || p.report.Groups[index].Last.Index >= quorumIndex
+}
+
 // admitEntries reports whether p may now be sent a stream's entries after index
 // after through index through. If so it charges them, and otherwise it requests a tick.
 func (t *relayTree) admitEntries(p *peer, index int, after, through uint64) bool {
 	feed, c := t.log.feeds[index], &p.catchUps[index]
-	// If commits have stalled, they may be waiting for p.
 	horizon := t.log.highest.Add(-catchUpAge)
-	if entry := feed.GetEntry(through); entry == nil || entry.Timestamp >= horizon || t.log.knownStable < horizon || p.isAwaited {
+	if entry := feed.GetEntry(through); entry == nil || entry.Timestamp >= horizon || p.isAwaited ||
+		t.log.knownStable < horizon && t.mayStallCommits(p, index) {
 		return true
 	}
 	if t.now < c.dueAt {
