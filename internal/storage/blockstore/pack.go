@@ -71,18 +71,22 @@ type packGroups struct {
 // packGroup has the result of selectPackGroup for seed under the map of mapVersion.
 type packGroup struct {
 	seed, mapVersion, number uint64
-	// delay is the time by which the write that ended at finishedAt exceeded twice minLatency.
+	// delay is the time by which the writes until finishedAt exceeded minLatency.
 	delay, finishedAt time.Duration
 	// runningCount writes are in progress, none of which has ended since busyAt.
 	runningCount int
 	busyAt       time.Duration
 }
 
+func (g *packGroup) getRecentDelay(now time.Duration) time.Duration {
+	return g.delay >> min((now-g.finishedAt)/delayHalfLife, 63)
+}
+
 // getDelay estimates the time that the group's holders would add to a write.
 func (g *packGroup) getDelay(now, minLatency time.Duration) time.Duration {
-	delay := g.delay >> min((now-g.finishedAt)/delayHalfLife, 63)
+	delay := g.getRecentDelay(now)
 	if g.runningCount > 0 {
-		delay = max(delay, now-g.busyAt-2*minLatency)
+		delay = max(delay, now-g.busyAt-minLatency)
 	}
 	return delay
 }
@@ -129,7 +133,8 @@ func (g *packGroups) finishWrite(now time.Duration, group *packGroup, latency ti
 	g.minLatency = min(latency, cmp.Or(g.minLatency+g.minLatency/riseDivisor, latency))
 	g.meanLatency += (latency - g.meanLatency) / meanDivisor
 	group.runningCount--
-	group.delay, group.finishedAt, group.busyAt = max(0, latency-2*g.minLatency), now, now
+	// A host that pauses is fast between its pauses, so one fast write only halves the delay.
+	group.delay, group.finishedAt, group.busyAt = max(latency-g.minLatency, group.getRecentDelay(now)/2), now, now
 }
 
 // getSuspectedTimeout returns the wait for a delegate that is late with a ping. On busy machines that is

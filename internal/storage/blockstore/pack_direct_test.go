@@ -10,6 +10,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/rpc/transport"
 )
 
@@ -52,4 +53,17 @@ func TestDirectBudgetBoundsTheRateOfPacks(t *testing.T) {
 		}
 	}
 	require.InEpsilon(t, maxDirectPackRate*(duration+maxDirectBurst).Seconds(), byteCount, 0.01)
+}
+
+func TestPacksPreferGroupsThatAreSlightlyFaster(t *testing.T) {
+	const writeCount, interval, latency = 4000, 8 * time.Millisecond, 40 * time.Millisecond
+	var groups packGroups
+	slowCount, deadline := 0, object.NewTimestamp(time.Hour)
+	for index := range time.Duration(writeCount) {
+		_, group := groups.startWrite(index*interval, new(cluster.Map), 1, deadline)
+		parity := slices.Index(groups.groups[:], group) % 2
+		groups.finishWrite(index*interval, group, latency+time.Duration(parity)*latency/2)
+		slowCount += parity
+	}
+	require.Less(t, slowCount, writeCount/4, "writes to the slower half of the groups")
 }
