@@ -24,8 +24,10 @@ const (
 
 // measureDensity runs at each heartbeat.
 func (l *mergedLog) measureDensity() {
-	batchCount, start := 0, l.highest.Add(-densityWindow)
+	batchCount := 0
 	for _, feed := range l.feeds {
+		// A feed that lags must not look sparse, or its verdicts and transactions would each take a packet on links that are full.
+		start := min(l.highest, feed.GetLast().Timestamp).Add(-densityWindow)
 		for entry := feed.GetLast(); entry != nil && entry.Timestamp > start; entry = feed.GetEntry(entry.Index - 1) {
 			if entry.IsFiltered || entry.HasTransactions() {
 				batchCount++
