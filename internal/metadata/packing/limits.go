@@ -113,7 +113,7 @@ type inlineBudget struct {
 // trySpend reports whether a transaction of size bytes stays in the log, given the bytes per second for all of them.
 func (b *inlineBudget) trySpend(now time.Duration, size, rate int64) bool {
 	// A full budget admits maxSize bytes, and an emptier one proportionally less.
-	const burstDuration, maxSize = 250 * time.Millisecond, 16 << 10
+	const burstDuration, maxSize = 100 * time.Millisecond, 16 << 10
 	capacity := int64(float64(rate) * burstDuration.Seconds())
 	b.byteCount, b.filledAt = min(capacity, b.byteCount+int64(float64(rate)*min(now-b.filledAt, burstDuration).Seconds())), now
 	if size > b.byteCount || size*capacity > maxSize*b.byteCount {
@@ -164,6 +164,11 @@ type rateMeter struct {
 	byteCount, sampleCount int64
 	previousRate           float64
 	isExceeded             bool
+}
+
+// exceedsRate reports whether the previous window or the current one has more bytes than rate allows.
+func (m *rateMeter) exceedsRate(rate int64) bool {
+	return m.previousRate > float64(rate) || m.sampleCount >= minSampleCount && float64(m.byteCount) > float64(rate)*meterWindow.Seconds()
 }
 
 // addBytes reports whether the rate has exceeded maxRate and not fallen below three quarters of it since.

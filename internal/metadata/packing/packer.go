@@ -131,10 +131,17 @@ func (p *Packer) isExcess(now time.Duration, logSize int64, limits Limits) bool 
 	if limits.GuaranteedLogRate == 0 {
 		return isExceeded
 	}
-	isBusy := p.meter.previousRate > float64(limits.GuaranteedLogRate/minCongestingDivisor)
-	remainder := p.reduction.update(now, limits.IsLogCongested && isBusy)
+	isBusy := p.meter.exceedsRate(limits.GuaranteedLogRate / minCongestingDivisor)
+	isCongested := limits.IsLogCongested && isBusy
+	remainder := p.reduction.update(now, isCongested)
 	inlineRate := remainder * float64(min(limits.MaxLogRate, limits.GuaranteedLogRate)*resumePercent/100)
-	return (isExceeded || isBusy && remainder < 1) && !p.inline.trySpend(now, logSize, int64(inlineRate))
+	// A value would lengthen the queue, whereas a backlog of references drains at once.
+	if isCongested {
+		return true
+	}
+	// The budget also pays for the values before the limit was exceeded, so a step of the rate finds it empty.
+	isWithinBudget := p.inline.trySpend(now, logSize, int64(inlineRate))
+	return (isExceeded || isBusy && remainder < 1) && !isWithinBudget
 }
 
 func (p *Packer) writeOpenPack() {
