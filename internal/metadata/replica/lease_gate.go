@@ -18,6 +18,9 @@ const (
 	maxParkedDuration = 50 * time.Millisecond
 	// avoidanceDuration is how long a gate that did not answer is no parent.
 	avoidanceDuration = time.Second
+	// A gate that has only paused is a parent again once it is heard, because its sibling meanwhile sends
+	// nearly twice as much. That does not hold if it has failed within gateProbation of its last return.
+	gateProbation = 2 * timeouts.Heartbeat
 )
 
 // gateHolder is a gated member's side of its lease. Its gate is its parent, and
@@ -32,6 +35,9 @@ type gateHolder struct {
 	stretch, stretchedAt time.Duration
 	// grantedDuration is that of the last grant, which may be less than was requested.
 	grantedDuration time.Duration
+	// pausedGate, if not nil, is avoided until it is heard after pausedAt.
+	pausedGate *peer
+	pausedAt   time.Duration
 }
 
 // gateRequest asks the receiver for a gate's lease, unless Duration is zero.
@@ -85,6 +91,21 @@ func (l *readLease) handleGateGrant(grant roster.GateGrant) {
 	}
 }
 
+// avoidFailedGate follows a request that the parent has not answered in time.
+func (l *readLease) avoidFailedGate() {
+	holder, gate := &l.gateHolder, l.tree.parent
+	// A gate that sends anything is alive, and another would be no faster.
+	isSilent := gate.heardAt < holder.askedAt
+	if !isSilent && (l.now <= l.lease.gateExpiry+avoidanceDuration || l.now < l.tree.avoidedUntil) {
+		return
+	}
+	holder.pausedGate, holder.pausedAt = nil, l.now
+	if isSilent && (l.tree.avoided != gate.id || l.now >= l.tree.avoidedUntil+gateProbation) {
+		holder.pausedGate = gate
+	}
+	l.tree.avoided, l.tree.avoidedUntil = gate.id, l.now+avoidanceDuration
+}
+
 // renewGateLease asks for an immediate grant when rounds have not renewed the
 // lease, and moves to another gate if none comes, so that reads outlive a gate.
 func (l *readLease) renewGateLease() {
@@ -92,6 +113,9 @@ func (l *readLease) renewGateLease() {
 	if !l.lease.isGated || l.tree.parent == nil || l.now >= l.lease.expiry {
 		holder.askedAt = 0
 		return
+	}
+	if gate := holder.pausedGate; gate != nil && gate.heardAt > holder.pausedAt {
+		holder.pausedGate, l.tree.avoidedUntil = nil, min(l.tree.avoidedUntil, l.now)
 	}
 	if l.now-holder.stretchedAt >= time.Second {
 		holder.stretch, holder.stretchedAt = holder.stretch/2, l.now
@@ -103,10 +127,7 @@ func (l *readLease) renewGateLease() {
 	}
 	timeout := duration / 5
 	if holder.askedAt != 0 && l.now >= holder.askedAt+timeout {
-		// A gate that sends anything is alive, and another would be no faster.
-		if l.tree.parent.heardAt < holder.askedAt || l.now > l.lease.gateExpiry+avoidanceDuration && l.now >= l.tree.avoidedUntil {
-			l.tree.avoided, l.tree.avoidedUntil = l.tree.parent.id, l.now+avoidanceDuration
-		}
+		l.avoidFailedGate()
 		holder.stretch, holder.stretchedAt, holder.askedAt = min(max(2*holder.stretch, l.interval),
 			timeouts.MaxGateStretch), l.now, 0
 		l.tree.chooseParent()
