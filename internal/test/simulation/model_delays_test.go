@@ -42,23 +42,29 @@ func (m *stageMeans) takeSummary() string {
 	return strings.Join(parts, ", ")
 }
 
-// startPauses pauses every running node at random, for share of the time, as a busy host does.
-func (l *bookingLoad) startPauses(share float64) {
-	const maxPause = 30 * time.Millisecond
+// startPauses pauses each of nodes at random, for share of the time, as a busy host does.
+func (l *bookingLoad) startPauses(nodes []*node, share float64, maxPause time.Duration) {
 	if share == 0 {
 		return
 	}
-	for _, n := range l.nodes {
+	maxRun := time.Duration(float64(maxPause) * (1 - share) / share)
+	for _, n := range nodes {
 		var pauseNode func()
-		schedulePause := func() { l.schedule(l.drawDuration(0, time.Duration(float64(maxPause)/share)), pauseNode) }
 		pauseNode = func() {
 			if !l.isStopped {
-				l.pauseNodes([]*node{n}, l.drawDuration(0, maxPause))
-				schedulePause()
+				pause := l.drawDuration(0, maxPause)
+				l.pauseNodes([]*node{n}, pause)
+				l.schedule(pause+l.drawDuration(0, maxRun), pauseNode)
 			}
 		}
-		schedulePause()
+		l.schedule(l.drawDuration(0, maxRun), pauseNode)
 	}
+}
+
+// getRelay returns a voter of site that does not lead its stream.
+func (s scenario) getRelay(site int) *node {
+	nodes := s.getSiteNodes(site)
+	return nodes[slices.IndexFunc(nodes, func(n *node) bool { return slices.Contains(s.getNewestMap().Voters, n.ID) && n != s.getLeader(site) })]
 }
 
 // lateHolders stands for the slowest cache of each executor: it keeps its lease, and acknowledges

@@ -34,6 +34,8 @@ var (
 	modelBatchInterval  = flag.Duration("model.batch-interval", 0, "metadata.batch_interval; 0 is its default")
 	modelVoterBandwidth = flag.Int64("model.voter-bandwidth", 0, "metadata.voter_bandwidth in MiB/s; 0 is unknown")
 	modelPauseShare     = flag.Float64("model.pause-share", 0, "share of the time for which each node pauses, up to 30 ms at a time")
+	modelSlowRelayCount = flag.Int("model.slow-relays", 0, "sites in which one relay voter is on a starved host")
+	modelSlowNodeCount  = flag.Int("model.slow-executors", 0, "executor nodes of each site on starved hosts")
 	modelCacheLease     = flag.Duration("model.cache-lease", 0, "lease of a cache that acknowledges invalidations as late as that")
 	modelWarmup         = flag.Duration("model.warmup", time.Second, "time from the start of the load to the first measurement")
 	modelWarmupShare    = flag.Float64("model.warmup-share", 1, "share of the writes that is offered until then")
@@ -146,7 +148,14 @@ func TestScaleModel(t *testing.T) {
 			s.drawHolderPause = s.drawRemainingPause
 		}
 		load := s.startModelLoad()
-		load.startPauses(*modelPauseShare)
+		load.startPauses(s.nodes, *modelPauseShare, 30*time.Millisecond)
+		for index, site := range load.sites {
+			slow := s.getGatedNodes(site)[:*modelSlowNodeCount]
+			if index < *modelSlowRelayCount {
+				slow = append(slow, s.getRelay(site))
+			}
+			load.startPauses(slow, 0.6, 80*time.Millisecond)
+		}
 		s.runFor(*modelWarmup)
 		requireAllWrites := func(duration time.Duration) {
 			var report loadReport
