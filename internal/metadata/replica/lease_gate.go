@@ -35,9 +35,11 @@ type gateHolder struct {
 	stretch, stretchedAt time.Duration
 	// grantedDuration is that of the last grant, which may be less than was requested.
 	grantedDuration time.Duration
-	// pausedGate, if not nil, is avoided until it is heard after pausedAt.
-	pausedGate *peer
-	pausedAt   time.Duration
+	// failed is avoided from failedAt to failedUntil, or with mayHavePaused until it is heard.
+	failed                *peer
+	failedAt, failedUntil time.Duration
+	mayHavePaused         bool
+	slowGates             slowGateDetector
 }
 
 // gateRequest asks the receiver for a gate's lease, unless Duration is zero.
@@ -91,19 +93,32 @@ func (l *readLease) handleGateGrant(grant roster.GateGrant) {
 	}
 }
 
-// avoidFailedGate follows a request that the parent has not answered in time.
-func (l *readLease) avoidFailedGate() {
+// recordGateFailure follows a request that the parent has not answered in time.
+func (l *readLease) recordGateFailure() {
 	holder, gate := &l.gateHolder, l.tree.parent
 	// A gate that sends anything is alive, and another would be no faster.
 	isSilent := gate.heardAt < holder.askedAt
-	if !isSilent && (l.now <= l.lease.gateExpiry+avoidanceDuration || l.now < l.tree.avoidedUntil) {
+	if !isSilent && (l.now <= l.lease.gateExpiry+avoidanceDuration || l.now < holder.failedUntil) {
 		return
 	}
-	holder.pausedGate, holder.pausedAt = nil, l.now
-	if isSilent && (l.tree.avoided != gate.id || l.now >= l.tree.avoidedUntil+gateProbation) {
-		holder.pausedGate = gate
+	holder.mayHavePaused = isSilent && (holder.failed != gate || l.now >= holder.failedUntil+gateProbation)
+	holder.failed, holder.failedAt, holder.failedUntil = gate, l.now, l.now+avoidanceDuration
+}
+
+// selectAvoidedGate avoids one gate at a time, or the root would get all members. A slow one is better than a silent one.
+func (l *readLease) selectAvoidedGate() {
+	holder := &l.gateHolder
+	if holder.mayHavePaused && holder.failed.heardAt > holder.failedAt {
+		holder.mayHavePaused, holder.failedUntil = false, min(holder.failedUntil, l.now)
 	}
-	l.tree.avoided, l.tree.avoidedUntil = gate.id, l.now+avoidanceDuration
+	switch slowGates := &holder.slowGates; {
+	case l.now < holder.failedUntil:
+		l.tree.avoided, l.tree.avoidedUntil = holder.failed.id, holder.failedUntil
+	case slowGates.slow != nil && l.now < slowGates.slowUntil:
+		l.tree.avoided, l.tree.avoidedUntil = slowGates.slow.id, slowGates.slowUntil
+	default:
+		l.tree.avoidedUntil = 0
+	}
 }
 
 // renewGateLease asks for an immediate grant when rounds have not renewed the
@@ -114,9 +129,7 @@ func (l *readLease) renewGateLease() {
 		holder.askedAt = 0
 		return
 	}
-	if gate := holder.pausedGate; gate != nil && gate.heardAt > holder.pausedAt {
-		holder.pausedGate, l.tree.avoidedUntil = nil, min(l.tree.avoidedUntil, l.now)
-	}
+	l.selectAvoidedGate()
 	if l.now-holder.stretchedAt >= time.Second {
 		holder.stretch, holder.stretchedAt = holder.stretch/2, l.now
 	}
@@ -127,7 +140,8 @@ func (l *readLease) renewGateLease() {
 	}
 	timeout := duration / 5
 	if holder.askedAt != 0 && l.now >= holder.askedAt+timeout {
-		l.avoidFailedGate()
+		l.recordGateFailure()
+		l.selectAvoidedGate()
 		holder.stretch, holder.stretchedAt, holder.askedAt = min(max(2*holder.stretch, l.interval),
 			timeouts.MaxGateStretch), l.now, 0
 		l.tree.chooseParent()

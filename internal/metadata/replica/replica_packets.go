@@ -109,6 +109,7 @@ func (r *Replica) handleReport(p *peer, received *report) {
 	p.report = received
 	r.consensus.recordAbsences(p)
 	r.readLease.grantLease(p, received.Request)
+	r.readLease.compareGates(p)
 	r.detector.recordHeartbeats(received.RelayedHeartbeats)
 	r.publishRoute()
 	// Writes are refused until a report lets the log be truncated.

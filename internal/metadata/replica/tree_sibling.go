@@ -10,9 +10,16 @@ import (
 // would send the whole log to each of its two children. So it sends each stream to
 // one of them, which passes it to its sibling. See journal/log-bandwidth.md.
 
+// sharesStreams reports whether the relays of this site do that. With three executors for each partition, they
+// already send about as much as a root that feeds both, and one slow relay would delay the other.
+func (t *relayTree) sharesStreams() bool {
+	site := t.getSite(t.config.Self)
+	return t.state.HasDedicatedVoters(site) && t.state.GetReplicaCount(site) <= 2
+}
+
 // findSibling returns the parent's other voter if the two should share the streams, or nil.
 func (t *relayTree) findSibling() *peer {
-	if t.parent == nil || !slices.Contains(t.state.Voters, t.config.Self) || !t.state.HasDedicatedVoters(t.getSite(t.config.Self)) {
+	if t.parent == nil || !slices.Contains(t.state.Voters, t.config.Self) || !t.sharesStreams() {
 		return nil
 	}
 	for _, id := range t.state.Voters {
