@@ -30,7 +30,7 @@ const maxPackGroupAttempts = 256
 // A commit waits for the slowest holder of its pack, and in a large cluster some node is always slow. So a pack
 // takes the best of packChoiceCount random groups. A group's delay halves in delayHalfLife, so that it is tried again.
 const (
-	packChoiceCount = 4
+	packChoiceCount = 8
 	delayHalfLife   = 4 * time.Second
 )
 

@@ -40,7 +40,7 @@ func TestPacksAvoidSlowGroups(t *testing.T) {
 			slowCount++
 		}
 	}
-	// All four choices are slow for a sixteenth of the writes, with a standard deviation of 15 writes.
+	// All choices are slow for one write in 256, and each slow group is tried again as its delay decays.
 	require.Less(t, slowCount, writeCount/8, "writes to the slow half of the groups")
 }
 
