@@ -34,6 +34,14 @@ const (
 	StageApply Stage = "apply"
 )
 
+// The parts of StageStability, which are sampled with those.
+const (
+	// StageReceipt is the distance from the newest round to the newest receipts, which cache leases or a gate's members hold back.
+	StageReceipt Stage = "receipt"
+	// StageGateLease is the length of a gated member's lease, which bounds the wait for a slow one.
+	StageGateLease Stage = "gate_lease"
+)
+
 // observeLogStages runs at each heartbeat.
 func (r *Replica) observeLogStages() {
 	observeStage := r.config.ObserveStage
@@ -43,6 +51,10 @@ func (r *Replica) observeLogStages() {
 	arrived, closed := stream.GetArrived(r.log.feeds).GetLogTime(), stream.GetClosed(r.log.feeds).GetLogTime()
 	observeStage(StageArrival, max(0, r.GetLogTime().GetLogTime()-arrived))
 	observeStage(StageQuorum, arrived-closed)
+	observeStage(StageReceipt, max(0, arrived-r.reported.Get().GetLogTime()))
+	if r.readLease.lease.isGated {
+		observeStage(StageGateLease, r.readLease.gateHolder.grantedDuration)
+	}
 	for _, h := range r.partitions.hosted {
 		if h.isReady && h.executor != nil {
 			observeStage(StageApply, max(0, closed-h.executor.GetApplied().GetLogTime()))
