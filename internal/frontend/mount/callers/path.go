@@ -78,9 +78,14 @@ func (c *Call) ConnectsSocket() bool {
 }
 
 func (t thread) readPath(address uint64) string {
-	buffer := make([]byte, unix.PathMax)
-	// The read is partial if an unmapped page follows the path.
-	_ = readMemory(t, address, buffer)
-	text, _, _ := bytes.Cut(buffer, []byte{0})
-	return string(text)
+	// Most paths are short, and the kernel pins each page that it reads.
+	const shortPathSize = 256
+	for size := shortPathSize; ; size = unix.PathMax {
+		buffer := make([]byte, size)
+		// The read is partial if an unmapped page follows the path.
+		_ = readMemory(t, address, buffer)
+		if text, _, isComplete := bytes.Cut(buffer, []byte{0}); isComplete || size == unix.PathMax {
+			return string(text)
+		}
+	}
 }
