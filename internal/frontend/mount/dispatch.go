@@ -108,12 +108,12 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 		return fusedevice.Suspended
 	}
 	errno := fstree.ToErrno(err)
-	if errno != 0 || r.Opcode != fusedevice.OpLookup {
-		fs.names.walks.endWalk(r.Pid)
-	}
 	if r.Opcode != fusedevice.OpLookup {
+		fs.names.walks.endWalk(r.Pid)
 		fs.nodes.NoteOtherRequest(r.Pid)
 		fs.names.upwardLinkReaders.noteReply(r)
+	} else if errno != 0 {
+		fs.names.walks.failLookup(r.Pid, errno)
 	}
 	noteRequestEnd(r, fs.volume)
 	switch errno {

@@ -77,6 +77,9 @@ func (fs *nameServer) startLookup(r *request, known *kernelcache.KnownName) erro
 	if !isMiss || len(miss.Keys) == 0 {
 		return err
 	}
+	if fs.isRefusedName(r, current, known) {
+		return unix.EBUSY
+	}
 	results, client := fs.getWalkResults(r, current, known), fs.volume.Store.Client
 	switch isSlow := client.IsSiteSlow(); {
 	case results != nil:

@@ -60,7 +60,7 @@ func (fs *nameServer) prefetchCallerPath(r *request, parent *kernelcache.Node, d
 			lastKeys = lastKeys[1:]
 		}
 		directoryKeys := listExpiringDirectories(fs.volume, directoryKey, names[:len(names)-1], object.DefaultValidity)
-		prefetchPath(ctx, fs.volume, directoryKeys, lastKeys, readsContent(&call))
+		_, _ = prefetchPath(ctx, fs.volume, directoryKeys, lastKeys, readsContent(&call))
 		return
 	}
 }

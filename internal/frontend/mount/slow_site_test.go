@@ -52,13 +52,18 @@ func startSlowMount(t *testing.T) (_ *testMount, store *clientcore.Client, after
 	}})
 	store = cluster.NewClient(t, 1)
 	must(store.PutBytes(t.Context(), "a/b/f", []byte("old")))
+	return mountSlowSite(t, cluster), store, afterLookup
+}
+
+// mountSlowSite takes a cluster with slowMetadata, in which a/b/f has the content "old".
+func mountSlowSite(t *testing.T, cluster *clienttest.Cluster) *testMount {
 	m := startMount(t, cluster.WriteConfig(0), "-timeout", "1m")
 	opened := m.open("a/b/f", os.O_RDONLY)
 	for range 50 {
 		expectRead(t, opened, 0, 3, "old")
 	}
 	check(t, opened.Close())
-	return m, store, afterLookup
+	return m
 }
 
 func TestOpenInSlowSiteReadsItsFileOnce(t *testing.T) {

@@ -26,6 +26,12 @@ func (fs *nameServer) isSameCall(r *request, w *walk) bool {
 	return slices.Contains(paths, w.argument)
 }
 
+// isRefusedName reports whether the nodes have rejected a read of known in the call of r, its lookup. Another read, with
+// its retries, could hold the directory's lock for a second. The lookup of a known directory must not fail. w may be nil.
+func (fs *nameServer) isRefusedName(r *request, w *walk, known *kernelcache.KnownName) bool {
+	return w != nil && w.isRefused && w.path == known.Path && (known.Child == nil || known.Child.Directory == nil) && fs.isSameCall(r, w)
+}
+
 // getWalkResults returns the states that answer r, the lookup of known, or nil. w may be nil.
 func (fs *nameServer) getWalkResults(r *request, w *walk, known *kernelcache.KnownName) (results *backend.CallResults) {
 	if w == nil || len(w.results.Name) == 0 {

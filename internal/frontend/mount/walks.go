@@ -43,6 +43,8 @@ type walk struct {
 	argument string
 	// mayHavePendingFile says that the last name had uncommitted content when it was read.
 	mayHavePendingFile bool
+	// isRefused says that the nodes have rejected the read of the last name, with all its retries.
+	isRefused bool
 }
 
 // walkTable is indexed by thread ID.
@@ -58,11 +60,22 @@ func (t *walkTable) getWalk(threadID uint32) *walk {
 
 func (t *walkTable) addWalk(added *walk) { t[added.threadID%walkSlotCount].Store(added) }
 
-// endWalk precedes each reply other than that of a successful lookup.
+// endWalk precedes each reply other than that of a lookup.
 func (t *walkTable) endWalk(threadID uint32) {
 	current := t.getWalk(threadID)
 	if current != nil {
 		t[threadID%walkSlotCount].CompareAndSwap(current, nil)
+	}
+}
+
+// failLookup precedes the reply to a lookup that has failed with errno. The kernel repeats that of a cached
+// name under the lock of its directory, so the walk keeps a rejection of its last name.
+func (t *walkTable) failLookup(threadID uint32, errno unix.Errno) {
+	current := t.getWalk(threadID)
+	if current != nil && errno == unix.EBUSY && current.walkedLength == len(current.path) {
+		current.isRefused = true
+	} else {
+		t.endWalk(threadID)
 	}
 }
 
@@ -182,7 +195,7 @@ func (fs *nameServer) readPath(r *request, w *walk, known *kernelcache.KnownName
 	w.mayHavePendingFile = fs.volume.MayHavePendingFile(w.path)
 	fs.readAhead(r, w, known.Parent, known.Directory.Key, names)
 	if !keepsResults {
-		w.results.Name = nil
+		w.results.Name, w.isRefused = nil, false
 	}
 	if len(w.results.Name) == 0 || len(locations) < len(names) {
 		return
@@ -206,8 +219,8 @@ func hasKnownVersion(directories []*fstree.Record, at *kernelcache.Location) boo
 	}))
 }
 
-// readAhead reads names, which start in parent, in one round trip. After a failure, the
-// lookups' own reads report it.
+// readAhead reads names, which start in parent, in one round trip. After a failure other than
+// an overload, the lookups' own reads report it.
 func (fs *nameServer) readAhead(r *request, w *walk, parent *kernelcache.Node, directoryKey string, names []string) {
 	v := fs.volume
 	w.at = fs.nodes.FindLocation(parent, names)
@@ -221,16 +234,19 @@ func (fs *nameServer) readAhead(r *request, w *walk, parent *kernelcache.Node, d
 	ctx, cancel := context.WithTimeout(r.GetContext(), v.Store.Timeout/2)
 	defer cancel()
 	needsContent, results := readsContent(&w.call), getFreshPath(v, w.path)
+	var err error
 	if results == nil {
 		var directoryKeys []string
 		if v.Store.Client.IsFailedOver() || v.Store.Client.IsSiteSlow() && fs.prefetches.tryAcquire(slowPrefetchInterval) {
 			directoryKeys = listExpiringDirectories(v, directoryKey, names[:len(names)-1], object.MaxRemoteValidity/2)
 		}
-		results = prefetchPath(ctx, v, directoryKeys, lastKeys, needsContent)
+		results, err = prefetchPath(ctx, v, directoryKeys, lastKeys, needsContent)
 	}
-	if len(results) == 1 && !results[0].Exists() {
-		results = prefetchPath(ctx, v, nil, []string{w.path + "/", w.path}, needsContent)
+	// The second read after a rejection replaces that of the name's lookup.
+	if len(results) == 1 && !results[0].Exists() || errors.Is(err, clientcore.ErrOverloaded) {
+		results, err = prefetchPath(ctx, v, nil, []string{w.path + "/", w.path}, needsContent)
 	}
+	w.isRefused = errors.Is(err, clientcore.ErrOverloaded)
 	hasOtherType := slices.ContainsFunc(results, func(result *fstree.Record) bool {
 		return result.Exists() && fstree.GetMode(result.Key, &result.Info)&unix.S_IFMT != unix.S_IFREG
 	})
@@ -271,10 +287,10 @@ func listExpiringDirectories(v *volume.Volume, directoryKey string, names []stri
 	}
 }
 
-// prefetchPath returns the states of lastKeys, which end with that of a file, or nil after a failure.
+// prefetchPath returns the states of lastKeys, which end with that of a file.
 func prefetchPath(
 	ctx context.Context, v *volume.Volume, directoryKeys, lastKeys []string, needsContent bool,
-) (results []*fstree.Record) {
+) (results []*fstree.Record, _ error) {
 	reads := v.Store.NewPrefetches(slices.Concat(directoryKeys, lastKeys))
 	for index := range directoryKeys {
 		reads[index].NeedsValidity = true
@@ -286,11 +302,11 @@ func prefetchPath(
 		last.Length = backend.GetOpenLength(recent)
 	}
 	v.Store.ReadCount.Add(1)
-	objects, _ := v.Store.Client.ReadMany(ctx, reads...)
+	objects, err := v.Store.Client.ReadMany(ctx, reads...)
 	for index := len(directoryKeys); index < len(objects); index++ {
 		results = append(results, (*fstree.Record)(&objects[index]))
 	}
-	return results
+	return results, err
 }
 
 // trackChange is throttle.DirectoryLock.TrackChange for the directory nodeID.
