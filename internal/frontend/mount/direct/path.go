@@ -27,6 +27,8 @@ type resolvedPath struct {
 	versions []clientcore.Version
 	// isRestricted says that some user may not search one of those directories, or base.
 	isRestricted bool
+	// isDirectoryAbsent says that a read after that of the file has found no directory of the same name.
+	isDirectoryAbsent bool
 }
 
 func (s *Server) newPath(r *request, path string) (resolvedPath, error) {
@@ -154,7 +156,7 @@ func (s *Server) resolvePath(r *request, p *resolvedPath, file *clientcore.Info)
 	case !p.hasParent():
 		return fstree.Entry{Tree: s.config.Volume, Key: p.key}, nil
 	case file.Version == 0:
-		err = s.refuseDirectory(r, p.key)
+		err = s.refuseDirectory(r, p)
 	case fstree.GetMode(p.key, file)&unix.S_IFMT != unix.S_IFREG:
 		err = unix.EXDEV
 	default:
@@ -165,8 +167,11 @@ func (s *Server) resolvePath(r *request, p *resolvedPath, file *clientcore.Info)
 	return found, err
 }
 
-func (s *Server) refuseDirectory(r *request, key string) error {
-	directory, err := s.config.Volume.Store.FetchOrMiss(r, key+"/")
+func (s *Server) refuseDirectory(r *request, p *resolvedPath) error {
+	if p.isDirectoryAbsent {
+		return nil
+	}
+	directory, err := s.config.Volume.Store.FetchOrMiss(r, p.key+"/")
 	if err == nil && directory.Exists() {
 		return unix.EISDIR
 	}

@@ -85,10 +85,41 @@ func (t *transaction) resolveTargets(r *request) (err error) {
 	for index, target := range unread {
 		target.committed.Info = files[index].Info
 	}
+	if err := t.findAbsentDirectories(r, ordered); err != nil {
+		return err
+	}
 	for _, target := range ordered {
 		if err := t.resolveTarget(r, target); err != nil {
 			return t.failRecord(target.recordIndex, err)
 		}
+	}
+	return nil
+}
+
+// findAbsentDirectories reads the directories that have the names of absent files, in one round trip.
+// It leaves a single one to resolvePath, whose read the cache keeps.
+func (t *transaction) findAbsentDirectories(r *request, targets []*commitTarget) error {
+	store := t.server.config.Volume.Store
+	var unread []*commitTarget
+	var reads []clientcore.ReadRequest
+	for _, target := range targets {
+		if target.committed.Version != 0 {
+			continue
+		}
+		key := target.path.key + "/"
+		if _, isFresh := store.GetFresh(r, key); !isFresh {
+			unread, reads = append(unread, target), append(reads, clientcore.ReadRequest{Key: key})
+		}
+	}
+	if len(reads) < 2 {
+		return nil
+	}
+	directories, err := store.Client.ReadMany(r.GetContext(), reads...)
+	if err != nil {
+		return err
+	}
+	for index, target := range unread {
+		target.path.isDirectoryAbsent = !directories[index].Exists()
 	}
 	return nil
 }
