@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/codec"
@@ -13,11 +14,17 @@ type localPeer struct {
 	calls   callTable
 }
 
+// encodingBuffers spares a large message the growth of its slice, which allocates five times its length.
+var encodingBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func encodePayload(message codec.Message) []byte {
 	if message == nil {
 		return nil
 	}
-	return codec.AppendVersion(nil, message, protocol.Newest)
+	buffer, _ := encodingBuffers.Get().(*[]byte)
+	defer encodingBuffers.Put(buffer)
+	*buffer = codec.AppendVersion((*buffer)[:0], message, protocol.Newest)
+	return append([]byte(nil), *buffer...)
 }
 
 func (l *localPeer) dispatch(header frameHeader, message codec.Message) {

@@ -51,7 +51,12 @@ const bulkBufferClass = 18
 
 // acquireBuffer returns one that fits the connection's recent writes.
 func (c *connection) acquireBuffer() *frameBuffer {
-	class := min(bits.Len64(uint64(max(c.recentBufferBytes.Load(), 1<<10))), bulkBufferClass)
+	return acquireBufferOfSize(int(c.recentBufferBytes.Load()))
+}
+
+// acquireBufferOfSize returns one with room for size bytes, or else one of bulkBufferClass.
+func acquireBufferOfSize(size int) *frameBuffer {
+	class := min(bits.Len(uint(max(size, 1<<10))), bulkBufferClass)
 	if buffer, ok := bufferPools[class].Get().(*frameBuffer); ok {
 		return buffer
 	}
@@ -65,8 +70,26 @@ func (c *connection) releaseBuffer(buffer *frameBuffer) {
 	if buffer.reservedBytes > 0 {
 		c.reservations.Release(buffer.reservedBytes)
 	}
-	buffer.data, buffer.reservedBytes = buffer.data[:0], 0
-	bufferPools[min(bits.Len(uint(cap(buffer.data)))-1, bulkBufferClass)].Put(buffer)
+	buffer.recycle()
+}
+
+func (b *frameBuffer) recycle() {
+	b.data, b.reservedBytes = b.data[:0], 0
+	bufferPools[min(bits.Len(uint(cap(b.data)))-1, bulkBufferClass)].Put(b)
+}
+
+// sizedMessage is a message that knows the approximate length of its encoding. Large log
+// messages alternate with small ones, so a connection's recent writes do not predict it.
+type sizedMessage interface{ estimateSize() int }
+
+// reserveCapacity moves b.data to larger pooled memory unless size more bytes fit.
+func (b *frameBuffer) reserveCapacity(size int) {
+	if size += len(b.data); size <= cap(b.data) || cap(b.data) >= 1<<bulkBufferClass {
+		return
+	}
+	other := acquireBufferOfSize(size)
+	b.data, other.data = append(other.data, b.data...), b.data
+	other.recycle()
 }
 
 // sendQueue is the sending half of a connection, guarded by its mutex.
@@ -119,6 +142,9 @@ func (c *connection) enqueue(header frameHeader, message codec.Message, limitByt
 			c.pending = append(c.pending, c.acquireBuffer())
 		}
 		buffer = c.pending[len(c.pending)-1]
+	}
+	if sized, isSized := message.(sizedMessage); isSized {
+		buffer.reserveCapacity(headerBytes + sized.estimateSize())
 	}
 	previousBytes := len(buffer.data)
 	var err error

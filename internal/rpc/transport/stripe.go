@@ -47,11 +47,18 @@ func (p *piece) Code(c *codec.Coder) {
 	}
 }
 
+func (p *piece) estimateSize() int {
+	const maxFieldBytes = 32
+	return maxFieldBytes + len(p.Data)
+}
+
 // Encoded is a message that is encoded already.
 type Encoded []byte
 
 // Code implements codec.Message.
 func (e *Encoded) Code(c *codec.Coder) { codec.Remainder(c, (*[]byte)(e)) }
+
+func (e *Encoded) estimateSize() int { return len(*e) }
 
 // stripedLink is the state of the striped messages to and from one node.
 type stripedLink struct {
