@@ -20,6 +20,8 @@ type StatusRequest struct {
 	NeedsDiagnosis bool `json:"needs_diagnosis,omitempty"`
 	// ReloadsSecrets makes a node read its secret file first, instead of within 2 s.
 	ReloadsSecrets bool `json:"reloads_secrets,omitempty"`
+	// SkipsDiskProbe makes a node answer from what it knows of its blocks, without listing or reading any.
+	SkipsDiskProbe bool `json:"skips_disk_probe,omitempty"`
 }
 
 // DrainRequest starts or cancels moving all replicas off a node.

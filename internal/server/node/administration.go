@@ -142,7 +142,9 @@ func (n *Node) joinCluster(ctx context.Context) {
 func (n *Node) getNodeStatus(ctx context.Context, request admin.StatusRequest) (*admin.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, diskProbeTimeout)
 	defer cancel()
-	n.store.ProbeDisk(ctx)
+	if !request.SkipsDiskProbe {
+		n.store.ProbeDisk(ctx)
+	}
 	if request.ReloadsSecrets {
 		n.reloadSecrets()
 	}

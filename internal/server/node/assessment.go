@@ -34,6 +34,8 @@ type assessment struct {
 	mapVersion           uint64
 	finishedAt           time.Time
 	references           admin.ReferenceCheck
+	// probedAt is the end of the last assessment for which the nodes probed their disks.
+	probedAt time.Time
 	// nextCheckAt is the earliest time of another check of the references under mapVersion.
 	nextCheckAt time.Time
 }
@@ -82,14 +84,29 @@ func (n *Node) runAssessor(ctx context.Context) {
 	}
 }
 
+// fetchStatusAfter returns the status for the assessment that follows last, and its probedAt. A probe can only add risks. So while a known
+// one lasts, such as a lost site, disks are probed once in assessmentInterval. No status without a probe ends a risk or starts a check.
+func fetchStatusAfter(last assessment, fetch func(admin.StatusRequest) (*admin.ClusterStatus, error)) (*admin.ClusterStatus, time.Time, error) {
+	if !last.survivesSitePlusNode && time.Since(last.probedAt) < assessmentInterval {
+		status, err := fetch(admin.StatusRequest{SkipsDiskProbe: true})
+		if err != nil || !status.SurvivesSitePlusNode && !status.NeedsReferenceCheck() {
+			return status, last.probedAt, err
+		}
+	}
+	status, err := fetch(admin.StatusRequest{})
+	return status, time.Now(), err
+}
+
 func (n *Node) assessCluster(ctx context.Context, last assessment, checksReferences bool) assessment {
-	status, err := n.getClusterStatus(ctx, admin.StatusRequest{})
+	status, probedAt, err := fetchStatusAfter(last, func(request admin.StatusRequest) (*admin.ClusterStatus, error) {
+		return n.getClusterStatus(ctx, request)
+	})
 	if err != nil {
 		return assessment{}
 	}
 	cleared, unchecked := status.ListLostDisks()
 	next := assessment{
-		survivesSitePlusNode: status.SurvivesSitePlusNode, mapVersion: status.MapVersion, finishedAt: time.Now(),
+		survivesSitePlusNode: status.SurvivesSitePlusNode, mapVersion: status.MapVersion, finishedAt: time.Now(), probedAt: probedAt,
 		references: admin.ReferenceCheck{Cleared: cleared},
 	}
 	if !checksReferences {
