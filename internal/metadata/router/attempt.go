@@ -45,6 +45,7 @@ type escalator interface {
 // escalation describes the first attempt of a call that needs another. Its fields are those of call.
 type escalation struct {
 	mayHaveExecuted, isRetryUnpaid bool
+	shedErr                        error
 }
 
 // finish reports whether the caller is the first to have the call's result.
@@ -72,7 +73,7 @@ func (r *Router) failAttempt(a *firstAttempt, err error) bool {
 
 // routeAfter runs c after the first attempt a, and reports whether its result is the call's.
 func (r *Router) routeAfter(a *firstAttempt, cause escalation, c *call) (node cluster.NodeID, isFirst bool, err error) {
-	c.first, c.mayHaveExecuted, c.isRetryUnpaid = a, cause.mayHaveExecuted, cause.isRetryUnpaid
+	c.first, c.mayHaveExecuted, c.isRetryUnpaid, c.shedErr = a, cause.mayHaveExecuted, cause.isRetryUnpaid, cause.shedErr
 	node, err = r.route(r.ctx, c)
 	isFirst = a.finish()
 	if isFirst && a.node != 0 && node != a.node && !a.hasFailed.Load() {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/clock"
@@ -148,7 +149,12 @@ func (l *pendingLookup) sendRemote() {
 }
 
 func (l *pendingLookup) fail(err error) {
-	if l.router.failAttempt(&l.firstAttempt, err) {
+	l.hasFailed.Store(true)
+	if l.node != 0 && errors.Is(err, object.ErrOverloaded) {
+		// The executor is not avoided, because its throttle moves only the excess to its partners.
+		l.router.failoverCount.Inc()
+		l.startEscalation(escalation{shedErr: err})
+	} else if l.router.failAttempt(&l.firstAttempt, err) {
 		l.deliverResult(object.LookupResult{}, err)
 	}
 }

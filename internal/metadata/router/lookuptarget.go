@@ -99,15 +99,20 @@ func (r *Router) avoidSlowNodes(c *call, winner cluster.NodeID, nodes ...cluster
 }
 
 // admitLookup returns the node that gets a lookup meant for preferred, or zero. A rejection costs an
-// executor as much as an answer, so the lookups that it would shed go to its partner or are not sent.
+// executor as much as an answer, so the lookups that it would shed go to a partner or are not sent.
 // They never leave the site: another site grants no leases, and would get five times as many.
 func (r *Router) admitLookup(now time.Duration, slots cluster.SlotSet, preferred cluster.NodeID) cluster.NodeID {
 	if r.getLookupTarget(preferred).throttle.Admit(now) {
 		return preferred
 	}
-	partner := r.selectAvailableNode(transport.MethodMetadataLookup, slots, []cluster.NodeID{r.config.Self, preferred})
-	if r.getTier(r.GetMap(), partner) == object.TierNeighbor && r.getLookupTarget(partner).throttle.Admit(now) {
-		return partner
+	for excluded := []cluster.NodeID{r.config.Self, preferred}; ; {
+		partner := r.selectAvailableNode(transport.MethodMetadataLookup, slots, excluded)
+		if partner == 0 {
+			return 0
+		}
+		if r.getTier(r.GetMap(), partner) == object.TierNeighbor && r.getLookupTarget(partner).throttle.Admit(now) {
+			return partner
+		}
+		excluded = append(excluded, partner)
 	}
-	return 0
 }

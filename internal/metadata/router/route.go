@@ -54,6 +54,8 @@ type call struct {
 	first *firstAttempt
 	// isRetryUnpaid says that the first attempt has failed, and that the budget must pay for the next.
 	isRetryUnpaid bool
+	// shedErr is set once an executor has shed the call, which is a lookup. It then stays in this site.
+	shedErr error
 
 	// mayHaveExecuted is set by route if an attempt has an unknown result (H1).
 	mayHaveExecuted bool
@@ -142,8 +144,10 @@ func (s *routing) startAttempt() (delay time.Duration, _ error) {
 	case !canSend || s.attempts.IsFull():
 		return retryInterval, nil
 	}
-	node := r.selectAvailableNode(s.method, s.slots, s.attempts.GetTried())
+	node := s.selectNextNode()
 	switch {
+	case node == 0 && s.shedErr != nil && !s.mayBeAnswered():
+		return 0, s.shedErr
 	case node == 0 && s.method == transport.MethodMetadataHeartbeat && !s.attempts.HasPending():
 		return 0, errNotServing
 	case node == 0:
@@ -152,10 +156,37 @@ func (s *routing) startAttempt() (delay time.Duration, _ error) {
 		return delay/2 + rand.N(delay/2), nil
 	case s.payForAttempt():
 		return s.sendRequest(node, remaining), nil
-	case s.attempts.HasPending():
+	case s.method == transport.MethodMetadataLookup:
+		r.getLookupTarget(node).throttle.RecordUnsent(clock.Now())
+	}
+	if s.mayBeAnswered() {
 		return timeouts.ReadHedge, nil
 	}
 	return 0, fmt.Errorf("metadata request failed (%s), and the node's retry budget is empty: %w", s.lastError.Error(), object.ErrOverloaded)
+}
+
+// mayBeAnswered reports whether an attempt is pending, which may be the first one of a lookup.
+func (s *routing) mayBeAnswered() bool {
+	return s.attempts.HasPending() ||
+		s.method == transport.MethodMetadataLookup && s.first != nil && s.first.node != 0 && !s.first.hasFailed.Load()
+}
+
+// selectNextNode returns the best node that the current pass has not tried, or zero. A lookup passes over those that would shed it.
+func (s *routing) selectNextNode() cluster.NodeID {
+	r := s.router
+	for {
+		node := r.selectAvailableNode(s.method, s.slots, s.attempts.GetTried())
+		switch {
+		case node == 0 || s.method != transport.MethodMetadataLookup:
+			return node
+		case s.shedErr != nil && r.getTier(r.GetMap(), node) == object.TierRemote:
+		case r.getLookupTarget(node).throttle.Admit(clock.Now()):
+			return node
+		default:
+			s.shedErr = cmp.Or(s.shedErr, errLookupThrottled)
+		}
+		s.attempts.MarkTried(node)
+	}
 }
 
 // payForAttempt reports whether another attempt may start. A node that gave up a heartbeat would stop
@@ -166,6 +197,8 @@ func (s *routing) payForAttempt() bool {
 		return true
 	case s.attempts.IsPending(s.newest):
 		return s.router.payForHedge(clock.Now(), s.newest, s.startedAt)
+	case s.shedErr != nil && s.mayBeAnswered():
+		return s.router.budget.TrySpend()
 	}
 	return s.router.budget.TrySpendWithOverdraft()
 }
@@ -182,6 +215,9 @@ func (s *routing) sendRequest(node cluster.NodeID, timeout time.Duration) time.D
 	s.attempts.Start(node)
 	r.config.Network.Go(node, s.class, s.method, s.request, timeout, func(payload []byte, err error) {
 		r.recordReply(node, s.method, s.slots, err)
+		if s.method == transport.MethodMetadataLookup {
+			r.getLookupTarget(node).throttle.RecordResult(clock.Now(), errors.Is(err, object.ErrOverloaded))
+		}
 		s.attempts.Deliver(attempt.Result[cluster.NodeID]{Peer: node, Payload: payload, Err: err})
 	})
 	if node == r.config.Self {
@@ -200,14 +236,20 @@ func (s *routing) handleResult(result attempt.Result[cluster.NodeID]) (isFinal b
 		s.router.avoidSlowNodes(s.call, result.Peer, pending[:slices.Index(pending, result.Peer)]...)
 	}
 	s.attempts.Finish(result.Peer, s.lastError)
-	if !shouldRetry(s.lastError, s.attempts.IsUndecided(s.method == transport.MethodMetadataSubmit)) {
+	isShed := s.method == transport.MethodMetadataLookup && errors.Is(s.lastError, object.ErrOverloaded)
+	if !isShed && !shouldRetry(s.lastError, s.attempts.IsUndecided(s.method == transport.MethodMetadataSubmit)) {
 		return true
 	}
-	if result.Peer == s.newest && isFailoverFree(s.lastError) {
+	// The throttles bound the attempts that follow a shed one. Those beside a pending one remain hedges.
+	if result.Peer == s.newest && (isFailoverFree(s.lastError) || isShed && !s.mayBeAnswered()) {
 		s.newest = 0
 	}
 	s.router.failoverCount.Inc()
-	s.router.avoidFailedNode(result.Peer, s.lastError)
+	if isShed {
+		s.shedErr = s.lastError
+	} else {
+		s.router.avoidFailedNode(result.Peer, s.lastError)
+	}
 	return false
 }
 
