@@ -16,8 +16,11 @@ const (
 	sheddingLag            = 200 * time.Millisecond
 	sheddingHeartbeatCount = 3
 	// minLookupQuota is the lookups per heartbeat and processor that are too few to be the cause of a lag. They take about
-	// a tenth of its time. An executor that waits for the log or for others' verdicts gains nothing by shedding.
-	minLookupQuota = 800
+	// a fifth of its time. An executor that waits for the log or for others' verdicts gains nothing by shedding.
+	minLookupQuota = 1600
+	// savedQuotaHeartbeats bounds the unused part of that quota which later heartbeats may use. After a pause of the
+	// process or of a link the lookups of several heartbeats arrive within one.
+	savedQuotaHeartbeats = 10
 )
 
 var errLookupShed = fmt.Errorf("the executor is more than %v behind the log and sheds lookups: %w",
@@ -27,6 +30,8 @@ var errLookupShed = fmt.Errorf("the executor is more than %v behind the log and 
 type lookupQuota struct {
 	// limit is zero while there is none.
 	offeredCount, limit atomic.Int64
+	// savedCount is the lookups that are admitted beyond limit.
+	savedCount atomic.Int64
 	// laggingCount is the heartbeats in a row with sheddingLag. Only adjustLimit uses it.
 	laggingCount int
 	// processorCount is Config.ProcessorCount.
@@ -37,6 +42,7 @@ type lookupQuota struct {
 func (q *lookupQuota) adjustLimit(lag time.Duration) {
 	offeredCount, limit := q.offeredCount.Swap(0), q.limit.Load()
 	minLimit := int64(minLookupQuota * max(q.processorCount, 1))
+	q.savedCount.Store(min(max(q.savedCount.Load()+minLimit-offeredCount, 0), savedQuotaHeartbeats*minLimit))
 	q.laggingCount++
 	switch {
 	case lag < sheddingLag && offeredCount <= limit/2:
@@ -55,7 +61,7 @@ func (q *lookupQuota) adjustLimit(lag time.Duration) {
 // AdmitLookup counts a lookup from another node, and returns object.ErrOverloaded if it is shed.
 func (r *readService) AdmitLookup() error {
 	offeredCount, limit := r.lookupQuota.offeredCount.Add(1), r.lookupQuota.limit.Load()
-	if limit != 0 && offeredCount > limit {
+	if limit != 0 && offeredCount > limit+r.lookupQuota.savedCount.Load() {
 		return errLookupShed
 	}
 	return nil

@@ -156,7 +156,7 @@ func TestExecutorThatLagsInApplyingShedsLookups(t *testing.T) {
 			for range 40 {
 				s.runFor(50 * time.Millisecond)
 				s.submitLongTransaction(s.getSiteNodes(1)[0])
-				for range 500 {
+				for range 1500 {
 					if slow.process.replica.AdmitLookup() != nil {
 						shedCount++
 					}
