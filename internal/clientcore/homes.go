@@ -65,6 +65,8 @@ func (t *homeTable) getHash() uint64 {
 	return t.hash
 }
 
+func (t *homeTable) isLinkSlow() bool { return t != nil && t.slowLinkVotes.Load() > 0 }
+
 // setHomes applies the reply of a node of site.
 func (p *pool) setHomes(site int, hello *clientwire.HelloReply, isLinkSlow bool) {
 	nodes := p.getNodes()
@@ -139,7 +141,7 @@ func (p *pool) chooseHome(key string, tried []*endpoint) (best *endpoint) {
 		return nil
 	}
 	index := cluster.GetPartition(key, len(table.groups))
-	isLinkSlow, maxOverload := table.slowLinkVotes.Load() > 0, int32(maxGroupOverload)
+	isLinkSlow, maxOverload := table.isLinkSlow(), int32(maxGroupOverload)
 	if isLinkSlow {
 		maxOverload = maxSlowLinkGroupOverload
 	}

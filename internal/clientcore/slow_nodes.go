@@ -12,7 +12,8 @@ import (
 // commits. See journal/slow-homes.md.
 const (
 	// A node is slow above slowFactor times the site's median and localProbeTarget, so most nodes never are.
-	slowFactor = 4
+	// Over a slow link its requests go to another home of the shard, which serves the same keys, so a smaller factor applies.
+	slowFactor, slowLinkSlowFactor = 4, 2
 	// A probe has a weight of 1/probeWeightDivisor, and counts as at most maxProbeFactor times
 	// the threshold. One pause thus makes no node slow, and two late probes do.
 	probeWeightDivisor, maxProbeFactor = 4, 3
@@ -32,7 +33,11 @@ type slowness struct {
 }
 
 func (p *pool) getSlowThreshold() time.Duration {
-	return max(localProbeTarget, slowFactor*time.Duration(p.medianProbeTime.Load()))
+	factor := time.Duration(slowFactor)
+	if p.getNodes().getHomes(p.site).isLinkSlow() {
+		factor = slowLinkSlowFactor
+	}
+	return max(localProbeTarget, factor*time.Duration(p.medianProbeTime.Load()))
 }
 
 // recordProbeTime has one caller at a time for each endpoint.
