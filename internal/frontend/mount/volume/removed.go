@@ -54,6 +54,9 @@ func (v *Volume) removeFile(r *request, target *fstree.Entry, rest clientcore.Tr
 	return err
 }
 
+// Each hold or renewal takes a commit, and all must fit in one timeout.
+const maxParallelHolds = 64
+
 // holdTable keeps the removed files that the volume has open. Volume.mutex guards it.
 type holdTable struct {
 	volume *Volume
@@ -96,8 +99,6 @@ func (t *holdTable) HoldRemovedFiles(w waiter) error {
 	}
 	t.volume.mutex.Unlock()
 	results, err := t.volume.Store.Client.ReadMany(w.GetContext(), reads...)
-	// Each hold takes a commit, and all must fit in the grace period.
-	const maxParallelHolds = 64
 	failures := make([]error, len(results))
 	holdErr := workerpool.ForEach(w.GetContext(), len(results), maxParallelHolds, func(ctx context.Context, index int) error {
 		_, fileID := files[index].GetLocation()
@@ -149,15 +150,17 @@ func (t *holdTable) releaseAllHolds(w waiter) error {
 }
 
 // RenewUnlinkedFiles keeps the open files without a name from expiring.
-func (t *holdTable) RenewUnlinkedFiles(w waiter) (err error) {
-	for _, open := range t.volume.GetOpenFiles() {
-		known := open.getPublishedEntry()
+func (t *holdTable) RenewUnlinkedFiles(w waiter) error {
+	files := t.volume.GetOpenFiles()
+	failures := make([]error, len(files))
+	err := workerpool.ForEach(w.GetContext(), len(files), maxParallelHolds, func(ctx context.Context, index int) error {
+		known := files[index].getPublishedEntry()
 		if object.IsRemovedKey(known.Key) {
-			err = errors.Join(err, t.volume.Store.CommitHold(w, known.GetAddress(), false))
+			failures[index] = t.volume.Store.CommitHold(fstree.BackgroundTask{Ctx: ctx}, known.GetAddress(), false)
 		} else if known.IsUnlinked && known.Version != 0 {
-			_, renewalErr := t.volume.Store.Client.Apply(w.GetContext(), clientcore.SetAttributes(known.Key, clientcore.Attributes{}, 0))
-			err = errors.Join(err, renewalErr)
+			_, failures[index] = t.volume.Store.Client.Apply(ctx, clientcore.SetAttributes(known.Key, clientcore.Attributes{}, 0))
 		}
-	}
-	return err
+		return nil
+	})
+	return cmp.Or(err, cmp.Or(failures...))
 }

@@ -1,0 +1,10 @@
+# The renewal of many unlinked open files times out
+
+**Found by** a model that read the log of a test on an overloaded machine: `renew unlinked files` had reached its timeout with 1,000 open files.
+
+**Cause.** The hourly renewal made one commit after another within one timeout of 10 s. At 60 ms a commit that reaches about 170 files, and the nodes delete an unlinked file that has not been renewed for 24 h.
+So a mount that kept many hundreds of them open for a day could lose some. That loss is inferred, and was not run.
+
+**Fix.** 64 renewals run at a time, as the first holds do. By the same arithmetic a round then reaches about 10,000 files.
+
+**Test.** `TestUnlinkedFilesAreRenewedConcurrently`.
