@@ -7,6 +7,8 @@
 #   scripts/scale.sh DIRECTORY generate HOST     on each host, once the cluster serves: its mount and generators
 #   scripts/scale.sh DIRECTORY bench WORKLOAD [FLAG...]
 #   scripts/scale.sh DIRECTORY kill [NAME]       kills this host's processes whose names start with NAME
+#   scripts/scale.sh DIRECTORY kill-at SECONDS   before bench, on each host of the site that the workload kills:
+#                                                kills its nodes SECONDS after its generator's next warmup ends
 #
 # DIRECTORY holds the program, as tierstore, and the file layout, with this line for each host:
 #
@@ -101,10 +103,22 @@ run_kill() {
 	done
 }
 
+run_kill_at() {
+	local offset=${1:?expected seconds} logs=("$directory"/processes/generator-*.log) line_count line pids
+	line_count=$(wc --lines <"${logs[0]}")
+	until line=$(awk -v first="$line_count" 'NR > first && /^the warmup ends at/ { print; is_found = 1; exit } END { exit !is_found }' "${logs[0]}"); do
+		sleep 0.5
+	done
+	mapfile -t pids < <(cat "$directory"/processes/node-*.pid)
+	sleep "$(awk "BEGIN { printf \"%.3f\", ${line##* } + $offset - $EPOCHREALTIME }")"
+	kill -KILL "${pids[@]}"
+	echo "killed ${#pids[@]} nodes at Unix time $EPOCHREALTIME; $line"
+}
+
 case ${2:-} in
-plan | start | bootstrap | generate | bench | kill) "run_$2" "${@:3}" ;;
+plan | start | bootstrap | generate | bench | kill | kill-at) "run_${2/-/_}" "${@:3}" ;;
 *)
-	echo "the command is '${2:-}', expected plan, start, bootstrap, generate, bench or kill" >&2
+	echo "the command is '${2:-}', expected plan, start, bootstrap, generate, bench, kill or kill-at" >&2
 	exit 2
 	;;
 esac

@@ -88,7 +88,7 @@ func newBenchGeneratorCommand() *cobra.Command {
 				return fmt.Errorf("--weight is %d, expected 1 to %d: %w", role.Weight, load.MaxWeight, object.ErrInvalid)
 			}
 			if address == inheritedSocket {
-				bench.ServeGenerator(command.Context(), os.Stdin, role, endpoints.Connect)
+				bench.ServeGenerator(command.Context(), os.Stdin, role, endpoints.Connect, load.DiscardLog)
 				return nil
 			}
 			identity, err := target.LoadIdentity(endpoints.ConfigPath)
@@ -106,7 +106,8 @@ func newBenchGeneratorCommand() *cobra.Command {
 				defer cancel()
 				return cmp.Or(identity.Reload(), admin.SyncRevocations(ctx, endpoints.ConfigPath, identity))
 			}}
-			return bench.AcceptCoordinators(command.Context(), listener, identity, role, endpoints.Connect, logError)
+			log := func(format string, arguments ...any) { command.PrintErrf(format+"\n", arguments...) }
+			return bench.AcceptCoordinators(command.Context(), listener, identity, role, endpoints.Connect, log)
 		},
 	}
 	registerEndpointFlags(command.Flags(), &endpoints)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,8 @@ const (
 	// siteRoutingLead is how far ahead generators that each drive one site learn
 	// of a new routing. They must all switch at the same operation.
 	siteRoutingLead = 500 * time.Millisecond
+	// siteKillLead is how far ahead they learn of a site's kill, so that its clients move as it dies.
+	siteKillLead = 5 * time.Second
 	// usageLead is how long before a fault the counters of its nodes are saved.
 	usageLead = 300 * time.Millisecond
 	// rejoinTimeout bounds the wait for restarted nodes after the load has ended.
@@ -32,6 +35,8 @@ const (
 type faultState struct {
 	mutex  sync.Mutex
 	active []*activeFault
+	// routing is the last one that the generators have received.
+	routing load.Routing
 }
 
 type activeFault struct {
@@ -98,7 +103,8 @@ func (r *run) validateFaults(context.Context) error {
 }
 
 // setActive adds or removes fault, tells the generators, and returns the lost sites.
-func (r *run) setActive(ctx context.Context, fault *activeFault, isActive bool) ([]int, error) {
+// The routing applies no earlier than from.
+func (r *run) setActive(ctx context.Context, fault *activeFault, isActive bool, from time.Duration) ([]int, error) {
 	r.faults.mutex.Lock()
 	defer r.faults.mutex.Unlock()
 	r.faults.active = slices.DeleteFunc(r.faults.active, func(other *activeFault) bool { return other == fault })
@@ -106,16 +112,52 @@ func (r *run) setActive(ctx context.Context, fault *activeFault, isActive bool) 
 		r.faults.active = append(r.faults.active, fault)
 	}
 	routing := r.getRouting()
-	isSiteBound := r.links[0].role.Site != load.AllSites
-	routing.From = time.Since(r.measureStart)
-	if isSiteBound {
-		routing.From += siteRoutingLead
+	if reflect.DeepEqual(routing.Sites, r.faults.routing.Sites) {
+		return getLostSites(routing), nil
 	}
+	now := time.Since(r.measureStart)
+	routing.From = now
+	if r.isSiteBound() {
+		routing.From = max(now+siteRoutingLead, from, r.faults.routing.From)
+	}
+	r.faults.routing = routing
 	err := r.callAll(ctx, func(ctx context.Context, _ int, link *Link) error { return link.call(ctx, "AddRouting", routing, nil) })
-	if err == nil && isSiteBound && time.Since(r.measureStart) > routing.From {
-		err = fmt.Errorf("the generators took more than %v to receive a routing: %w", siteRoutingLead, object.ErrUnavailable)
+	if err == nil && r.isSiteBound() && time.Since(r.measureStart) > routing.From {
+		err = fmt.Errorf("the generators took more than %v to receive a routing: %w", routing.From-now, object.ErrUnavailable)
 	}
 	return getLostSites(routing), err
+}
+
+// isSiteBound reports whether each generator drives one site.
+func (r *run) isSiteBound() bool { return r.links[0].role.Site != load.AllSites }
+
+// newActiveFault names the nodes of a site's kill before it is injected. Its clients move as it is
+// killed, not once its processes have been reaped and its disks emptied, which can take seconds.
+func (r *run) newActiveFault(definition workload.Fault) *activeFault {
+	fault := &activeFault{Fault: definition}
+	for _, node := range r.target.GetNodes() {
+		if fault.isKill() && definition.Target == fmt.Sprint("site:", node.Site) {
+			fault.injected.Nodes = append(fault.injected.Nodes, node.Name)
+		}
+	}
+	return fault
+}
+
+// waitForFault returns at the time of fault, with the generators and the counters prepared for it.
+func (r *run) waitForFault(ctx context.Context, fault *activeFault, background *errgroup.Group) error {
+	at := fault.At.Duration
+	if r.isSiteBound() && len(fault.injected.Nodes) > 0 && r.sleepUntil(ctx, at-siteKillLead) == nil {
+		if _, err := r.setActive(ctx, fault, true, at); err != nil {
+			return err
+		}
+	}
+	if time.Since(r.measureStart) < at-usageLead && r.sleepUntil(ctx, at-usageLead) == nil {
+		background.Go(func() error {
+			_, err := r.target.GetUsage(ctx)
+			return err
+		})
+	}
+	return r.sleepUntil(ctx, at)
 }
 
 // runFaults injects and undoes the faults in the order of their times. It
@@ -144,17 +186,10 @@ func (r *run) runFaults(ctx context.Context) error {
 	undoers := map[int]func() error{}
 	for _, event := range events {
 		var err error
-		if !event.isUndo && time.Since(r.measureStart) < event.at-usageLead && r.sleepUntil(ctx, event.at-usageLead) == nil {
-			background.Go(func() error {
-				_, err := r.target.GetUsage(ctx)
-				return err
-			})
-		}
-		err = r.sleepUntil(ctx, event.at)
-		if err == nil && event.isUndo {
+		if !event.isUndo {
+			undoers[event.faultIndex], err = r.injectFault(ctx, r.newActiveFault(r.workload.Faults[event.faultIndex]), &background)
+		} else if err = r.sleepUntil(ctx, event.at); err == nil {
 			err = undoers[event.faultIndex]()
-		} else if err == nil {
-			undoers[event.faultIndex], err = r.injectFault(ctx, r.workload.Faults[event.faultIndex], &background)
 		}
 		if err != nil {
 			cancel()
@@ -164,33 +199,28 @@ func (r *run) runFaults(ctx context.Context) error {
 	return background.Wait()
 }
 
-// injectFault returns a function that undoes the fault.
-func (r *run) injectFault(ctx context.Context, definition workload.Fault, background *errgroup.Group) (func() error, error) {
-	index := len(r.report.Faults)
-	result := report.Fault{Action: definition.Action, Target: definition.Target, AtSeconds: time.Since(r.measureStart).Seconds()}
-	// The clients of a site move as it is killed, not once its processes have
-	// been reaped and its disks emptied, which can take seconds.
-	fault := &activeFault{Fault: definition}
-	for _, node := range r.target.GetNodes() {
-		if fault.isKill() && definition.Target == fmt.Sprint("site:", node.Site) {
-			fault.injected.Nodes = append(fault.injected.Nodes, node.Name)
-		}
+// injectFault waits for the time of fault, and returns a function that undoes it.
+func (r *run) injectFault(ctx context.Context, fault *activeFault, background *errgroup.Group) (func() error, error) {
+	if err := r.waitForFault(ctx, fault, background); err != nil {
+		return nil, err
 	}
+	index := len(r.report.Faults)
+	result := report.Fault{Action: fault.Action, Target: fault.Target, AtSeconds: time.Since(r.measureStart).Seconds()}
 	var announcement errgroup.Group
 	announcement.Go(func() error {
-		_, err := r.setActive(ctx, fault, true)
+		_, err := r.setActive(ctx, fault, true, fault.At.Duration)
 		return err
 	})
-	injected, err := r.target.InjectFault(ctx, definition.Action, definition.Target)
+	injected, err := r.target.InjectFault(ctx, fault.Action, fault.Target)
 	err = cmp.Or(err, announcement.Wait())
 	if err != nil {
-		return nil, fmt.Errorf("inject %s %s: %w", definition.Action, definition.Target, err)
+		return nil, fmt.Errorf("inject %s %s: %w", fault.Action, fault.Target, err)
 	}
 	r.faults.mutex.Lock()
 	fault.injected = injected
 	r.faults.mutex.Unlock()
 	result.Nodes = injected.Nodes
-	result.LostSites, err = r.setActive(ctx, fault, true)
+	result.LostSites, err = r.setActive(ctx, fault, true, fault.At.Duration)
 	r.report.Faults = append(r.report.Faults, result)
 	r.LogProgress("%.1f s: %s %s", result.AtSeconds, fault.Action, fault.Target)
 	return func() error {
@@ -207,7 +237,7 @@ func (r *run) injectFault(ctx context.Context, definition workload.Fault, backgr
 				}
 				r.LogProgress("%.1f s: %s serves again", time.Since(r.measureStart).Seconds(), fault.Target)
 			}
-			_, err := r.setActive(ctx, fault, false)
+			_, err := r.setActive(ctx, fault, false, fault.At.Duration)
 			return err
 		})
 		return nil

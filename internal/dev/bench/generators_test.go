@@ -19,7 +19,7 @@ func startGenerators(t *testing.T, connect load.Connect, roles ...load.Role) (li
 	for _, role := range roles {
 		near, far := net.Pipe()
 		var server sync.WaitGroup
-		server.Go(func() { ServeGenerator(t.Context(), far, role, connect) })
+		server.Go(func() { ServeGenerator(t.Context(), far, role, connect, t.Logf) })
 		link := &Link{client: rpc.NewClient(near), wait: server.Wait}
 		t.Cleanup(link.Close)
 		links = append(links, link)

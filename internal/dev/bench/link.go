@@ -20,6 +20,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/dev/bench/load"
+	"tierstore.example/tierstore/internal/dev/bench/report"
 	"tierstore.example/tierstore/internal/dev/history"
 	"tierstore.example/tierstore/internal/rpc/security"
 )
@@ -82,17 +83,17 @@ func (c cancellingConnection) Read(buffer []byte) (int, error) {
 }
 
 // ServeGenerator runs a generator for the coordinator at the other end of connection.
-func ServeGenerator(ctx context.Context, connection io.ReadWriteCloser, role load.Role, connect load.Connect) {
+func ServeGenerator(ctx context.Context, connection io.ReadWriteCloser, role load.Role, connect load.Connect, log load.Log) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = connection.Close() })
-	serveGenerator(load.NewGenerator(ctx, role, connect), cancel, connection)
+	serveGenerator(load.NewGenerator(ctx, role, connect, log), cancel, connection)
 }
 
 // StartGenerator runs a generator for all sites in this process.
 func StartGenerator(connect load.Connect) *Link {
 	ctx, cancel := context.WithCancel(context.Background())
-	generator := load.NewGenerator(ctx, load.Role{Site: load.AllSites, Weight: 1}, connect)
+	generator := load.NewGenerator(ctx, load.Role{Site: load.AllSites, Weight: 1}, connect, load.DiscardLog)
 	done := make(chan struct{})
 	near, far := net.Pipe()
 	go func() {
@@ -135,7 +136,7 @@ func requireAdministrator(config *tls.Config, identity *security.Identity) *tls.
 
 // AcceptCoordinators serves one coordinator after another until ctx ends. Both
 // ends prove with TLS that they administer the same cluster.
-func AcceptCoordinators(ctx context.Context, listener net.Listener, identity *security.Identity, role load.Role, connect load.Connect, logError func(error)) error {
+func AcceptCoordinators(ctx context.Context, listener net.Listener, identity *security.Identity, role load.Role, connect load.Connect, log load.Log) error {
 	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	for {
 		accepted, err := listener.Accept()
@@ -149,9 +150,9 @@ func AcceptCoordinators(ctx context.Context, listener net.Listener, identity *se
 		handshakeCtx, cancel := context.WithTimeout(ctx, connectTimeout)
 		err = connection.HandshakeContext(handshakeCtx)
 		if err == nil {
-			ServeGenerator(ctx, connection, role, connect)
+			ServeGenerator(ctx, connection, role, connect, log)
 		} else {
-			logError(errors.Join(fmt.Errorf("coordinator at %v: %w", accepted.RemoteAddr(), err), accepted.Close()))
+			log("%v", errors.Join(fmt.Errorf("coordinator at %v: %w", accepted.RemoteAddr(), err), accepted.Close()))
 		}
 		cancel()
 	}
@@ -228,8 +229,8 @@ func (l *Link) measureClockError(ctx context.Context, measureStart time.Time) er
 	return err
 }
 
-// mergeRecording adds the generator's recording to merged.
-func (l *Link) mergeRecording(ctx context.Context, merged *load.Recording) (load.Summary, error) {
+// mergeRecording adds the generator's recording to merged, and passes each sample to visit.
+func (l *Link) mergeRecording(ctx context.Context, merged *load.Recording, visit func(*report.Sample)) (load.Summary, error) {
 	var entries [][]history.Entry
 	for {
 		var encoded []byte
@@ -241,7 +242,8 @@ func (l *Link) mergeRecording(ctx context.Context, merged *load.Recording) (load
 		if err != nil {
 			return load.Summary{}, fmt.Errorf("decode the recording of generator %s: %w", l.name, err)
 		}
-		for _, sample := range part.Samples {
+		for index, sample := range part.Samples {
+			visit(&part.Samples[index])
 			merged.Samples.Append(sample)
 		}
 		entries = append(entries, part.History.Entries...)

@@ -162,7 +162,7 @@ func TestRemoteGeneratorsShareOneHistory(t *testing.T) {
 		}
 		generators.Go(func() {
 			role := load.Role{Site: site, Weight: 1}
-			_ = AcceptCoordinators(t.Context(), listener, administrator, role, target.connect, func(error) {})
+			_ = AcceptCoordinators(t.Context(), listener, administrator, role, target.connect, t.Logf)
 		})
 		if link, err := DialGenerator(t.Context(), listener.Addr().String(), user); err == nil {
 			if link.call(t.Context(), "GetRole", true, new(load.Role)) == nil {

@@ -138,13 +138,14 @@ func (r *run) collect(ctx context.Context) (*load.Recording, error) {
 		return nil, err
 	}
 	transfers := make(chan struct{}, maxTransferCount)
+	resumptions := newResumptions(r.report.Faults, r.links)
 	err = r.callAll(ctx, func(ctx context.Context, index int, link *Link) (err error) {
 		transfers <- struct{}{}
 		defer func() { <-transfers }()
 		if index == 0 && link.local != nil {
 			summaries[index] = merged.Summary
 		} else {
-			summaries[index], err = link.mergeRecording(ctx, merged)
+			summaries[index], err = link.mergeRecording(ctx, merged, func(sample *report.Sample) { resumptions.add(index, sample) })
 			// The generator can serve another run during a long check.
 			link.Close()
 		}
@@ -156,6 +157,7 @@ func (r *run) collect(ctx context.Context) (*load.Recording, error) {
 	if len(r.links) > 1 {
 		worst := slices.MaxFunc(r.links, func(a, b *Link) int { return cmp.Compare(a.clockError, b.clockError) })
 		r.LogProgress("merged %d recordings, with clock errors of at most %v", len(r.links), worst.clockError)
+		resumptions.log(r.LogProgress)
 	}
 	lag := report.NewHistogram(2)
 	r.report.Errors = map[string]report.ErrorCount{}

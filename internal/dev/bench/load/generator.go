@@ -35,6 +35,12 @@ type None = bool
 // Connect returns the stores of site for one of workload's interfaces.
 type Connect func(interfaceName string, site int) (driver.Site, error)
 
+// Log receives one line of a generator's progress.
+type Log func(format string, arguments ...any)
+
+// DiscardLog is the Log of a generator without an output of its own.
+func DiscardLog(string, ...any) {}
+
 // Config is a generator's part in a run.
 type Config struct {
 	ProtocolVersion int
@@ -60,6 +66,7 @@ type Generator struct {
 	ctx     context.Context
 	connect Connect
 	role    Role
+	log     Log
 	// origin is the zero of the generator's clock.
 	origin time.Time
 
@@ -123,8 +130,8 @@ type Summary struct {
 }
 
 // NewGenerator returns a generator with role. ctx governs its work.
-func NewGenerator(ctx context.Context, role Role, connect Connect) *Generator {
-	return &Generator{ctx: ctx, role: role, connect: connect, origin: time.Now(), recording: new(Recording), errors: make(errorCounter, len(errorKinds)+1)}
+func NewGenerator(ctx context.Context, role Role, connect Connect, log Log) *Generator {
+	return &Generator{ctx: ctx, role: role, log: log, connect: connect, origin: time.Now(), recording: new(Recording), errors: make(errorCounter, len(errorKinds)+1)}
 }
 
 // GetRole returns the generator's role.

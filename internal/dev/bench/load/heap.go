@@ -30,14 +30,19 @@ const (
 
 type heapSizes struct{ reserveBytes, residentBytes int64 }
 
-// getHeapSizes keeps all generators together within a third of the memory.
+// getHeapSizes keeps the generators of a machine within a third of its memory. Those that drive one site
+// are on separate machines, at most two on each.
 func (g *Generator) getHeapSizes() heapSizes {
 	duration := g.workload.Warmup.Duration + g.workload.Duration.Duration
 	operationCount := float64(g.workload.GetSchedule().GetCount()) * min(1, maxReserveDuration.Seconds()/duration.Seconds())
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system) // A failure leaves the minimum.
 	getSize := func(bytesPerOperation float64) int64 {
-		return min(int64(operationCount*bytesPerOperation), int64(system.Totalram)*int64(system.Unit)/3) / int64(g.config.Count)
+		maxBytes := int64(system.Totalram) * int64(system.Unit) / 3
+		if g.role.Site != AllSites {
+			return min(int64(operationCount*bytesPerOperation*g.config.KeyShare.getFraction()), maxBytes/2)
+		}
+		return min(int64(operationCount*bytesPerOperation), maxBytes) / int64(g.config.Count)
 	}
 	return heapSizes{max(minReserveBytes, getSize(reserveBytesPerOperation)), getSize(residentBytesPerOperation)}
 }

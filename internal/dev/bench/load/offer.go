@@ -114,6 +114,7 @@ func (g *Generator) route(index uint64, sendTime time.Duration) (next job) {
 func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
 	defer g.heap.release()
 	g.measureStart = g.origin.Add(measureStart)
+	g.log("the warmup ends at Unix time %.3f", float64(time.Now().Add(-g.getTime()).UnixMilli())/1000)
 	schedule := g.workload.GetSchedule()
 	peakRate := schedule.GetPeakRate() * g.config.KeyShare.getFraction()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(g.getProcessorCount(peakRate)))
@@ -131,6 +132,7 @@ func (g *Generator) Offer(measureStart time.Duration, _ *None) error {
 		})
 	}
 	err := lanes.Wait()
+	g.log("sent 99%% of the operations within %.1f ms of their schedule", report.GetLatency(lag).P99)
 	g.recording.Lag, g.recording.Errors = lag.Export(), g.errors.export()
 	return err
 }

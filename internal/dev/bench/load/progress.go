@@ -21,7 +21,8 @@ func (c *progressCounter) add(sample *report.Sample) {
 // TakeProgress returns what has ended since the last call, if Config.ReportsProgress is set.
 func (g *Generator) TakeProgress(_ None, progress *report.Progress) error {
 	g.progress.mutex.Lock()
-	defer g.progress.mutex.Unlock()
 	*progress, g.progress.progress = g.progress.progress, report.Progress{}
+	g.progress.mutex.Unlock()
+	g.log("%.0f s: %s", g.getTime().Seconds(), progress)
 	return nil
 }

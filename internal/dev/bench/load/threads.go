@@ -15,8 +15,12 @@ func (g *Generator) getThreadCount() int {
 		return 0
 	}
 	peakRate := g.workload.GetSchedule().GetPeakRate()
-	count := min(int(peakRate/10+max(0, peakRate-g.workload.Rate)/2), workload.SiteCount*driver.MaxMountCallCount)
-	return count / g.config.Count
+	count := int(peakRate/10 + max(0, peakRate-g.workload.Rate)/2)
+	if g.role.Site != AllSites {
+		// The generator has a mount of its own.
+		return min(int(float64(count)*g.config.SiteShare.getFraction()), driver.MaxMountCallCount)
+	}
+	return min(count, workload.SiteCount*driver.MaxMountCallCount) / g.config.Count
 }
 
 // startThreads leaves count idle threads to the runtime. It would otherwise start them during a
