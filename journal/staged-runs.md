@@ -169,3 +169,13 @@ The round trips measured 21.4, 29.6 and 43.6 ms, and the hosts withheld 12-15% o
 - **Writes stalled for 173 ms.** A pack's mean time rose from 62 to 107 ms for a few seconds, six a second failed, and nothing waited for admission. At `19384516`, in a larger and overloaded cluster, those figures were 385 ms, 340 and 900 ms.
 - Durable-tier reads did not rise: 19,000 a second before the loss, and 20,000 after it. The memory caches were too small for the data throughout.
 - Six mounts carried their share without a failure, on 1.4 vCPUs each. The hosts of the other two withheld 1.6 and 2.6 of 5 vCPUs, and those of the six at most 0.5.
+
+## The kill's timing, on 69 machines
+
+**Question.** Two large runs mistimed their kill. Each host of the lost site now counts from the end of the warmup, as its own generator reports it, and that worked in 16 network namespaces. Does it on separate machines?
+And do VMs of 4 vCPUs, with 2.5 homes and a generator or with one mount, carry their share of the peak with the workload's own cache limits, on schedule? That sizes the full run.
+
+## Three full sites at the peak, on about 470 machines
+
+**Question.** What does the loss of a site cost at 1.62 million operations/s, and do the other two then carry that rate for a minute with at most 0.1% failed? Earlier runs had at most 254 VMs, whose
+limit of packets was the suspected cause of their latency, so this one has more and smaller ones. Nothing smaller has the 600 holders, 48 executors and sparse connections that set that latency.
