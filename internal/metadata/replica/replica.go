@@ -195,7 +195,7 @@ func (r *Replica) dispatch(from cluster.NodeID, m *message) {
 	case len(m.Verdicts) > 0:
 		r.tree.relayVerdicts(from, m.Verdicts)
 	case m.Pull != nil:
-		r.verdictRouter.addSubscription(from, m.Pull.Recipient, r.now)
+		r.verdictRouter.addSubscription(from, m.Pull, r.now)
 		r.partitions.handlePull(from, m.Pull)
 	case m.Page != nil:
 		r.partitions.handlePage(from, m.Page)

@@ -17,6 +17,9 @@ type verdictSubscription struct {
 	node   cluster.NodeID
 	slots  cluster.SlotSet
 	expiry time.Duration
+	// isCreatingParent adds the verdicts on which the executor has no vote. The partition of a
+	// top directory would otherwise get those of every write as soon as it is late for one.
+	isCreatingParent bool
 }
 
 // verdictRouter addresses the verdicts of this process's executors. It is safe for concurrent use.
@@ -28,16 +31,17 @@ type verdictRouter struct {
 	usesPackets atomic.Bool
 
 	mutex sync.Mutex
-	// subscriptions has at most one entry for each executor in the cluster. It is replaced and never modified.
+	// subscriptions has at most two entries for each executor in the cluster. It is replaced and never modified.
 	subscriptions []verdictSubscription
 }
 
-func (v *verdictRouter) addSubscription(node cluster.NodeID, slots cluster.SlotSet, now time.Duration) {
+func (v *verdictRouter) addSubscription(node cluster.NodeID, pull *verdictPull, now time.Duration) {
+	added := verdictSubscription{node, pull.Recipient, now + subscriptionDuration, pull.Source == cluster.AllSlots}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.subscriptions = append(slices.DeleteFunc(slices.Clone(v.subscriptions), func(old verdictSubscription) bool {
-		return old.expiry <= now || old.node == node && old.slots == slots
-	}), verdictSubscription{node, slots, now + subscriptionDuration})
+		return old.expiry <= now || old.node == node && old.slots == added.slots && old.isCreatingParent == added.isCreatingParent
+	}), added)
 }
 
 func (v *verdictRouter) getSubscriptions() []verdictSubscription {
@@ -75,8 +79,12 @@ func (v *verdictRouter) getVerdictTargets(
 		}
 	}
 	for _, entry := range v.getSubscriptions() {
-		if !entry.slots.Covers(sourceSlots) && entry.expiry > now {
+		switch {
+		case entry.slots.Covers(sourceSlots) || entry.expiry <= now:
+		case entry.isCreatingParent:
 			getTarget(entry.node).participants |= entry.slots
+		default:
+			getTarget(entry.node).voters |= entry.slots
 		}
 	}
 	return targets
@@ -88,7 +96,7 @@ func (v *verdictRouter) getVerdictTargets(
 func (v *verdictRouter) routeVerdicts(
 	state *control.State, now time.Duration, source cluster.Partition, verdicts []executor.Verdict,
 ) (messages []outgoingMessage, carried []addressedVerdicts) {
-	isSubscribed := slices.ContainsFunc(v.getSubscriptions(), func(s verdictSubscription) bool { return s.expiry > now })
+	isSubscribed := slices.ContainsFunc(v.getSubscriptions(), func(s verdictSubscription) bool { return s.isCreatingParent && s.expiry > now })
 	if !slices.ContainsFunc(verdicts,
 		func(verdict executor.Verdict) bool { return isSubscribed || verdict.DecidingSlots != 0 }) {
 		return nil, nil
