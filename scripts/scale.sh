@@ -74,7 +74,8 @@ run_generate() {
 		if ((mount_weight > 0)); then
 			mkdir -p "$directory/mount"
 			start_process mount mount "$directory/mount" --config "$deployment/client-$site.yaml" --supervise=false
-			start_process generator-mount "${generator[@]}" --listen ":$mount_generator_port" --weight "$mount_weight" \
+			# A blocked file call keeps its Go processor for a while, which would delay the next operations.
+			GOMAXPROCS=32 start_process generator-mount "${generator[@]}" --listen ":$mount_generator_port" --weight "$mount_weight" \
 				--interface mount --mounts "$directory/mount"
 		fi
 	done <"$directory/layout"
