@@ -142,8 +142,9 @@ func (p *Planner) trackStarvation(state *State) {
 		case health.IsLeaving:
 			// The process has announced its coming silence, so an earlier lag does not explain that.
 			p.getCandidacy(id).starvedAt = 0
-		case (health.Lag >= joinLag || health.Stall >= timeouts.Suspicion) &&
-			hearsQuorum(state, health, timeouts.Suspicion) && !p.isCutFromMember(state, id, timeouts.Suspicion):
+		// A stall is measured by the process itself. It also makes its links look silent, as do the stalls of others.
+		case health.Stall >= timeouts.Suspicion && hearsQuorum(state, health, health.Stall+timeouts.Suspicion),
+			health.Lag >= joinLag && hearsQuorum(state, health, timeouts.Suspicion) && !p.isCutFromMember(state, id, timeouts.Suspicion):
 			p.getCandidacy(id).starvedAt = p.now
 		}
 	}
