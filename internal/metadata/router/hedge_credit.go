@@ -18,6 +18,11 @@ const (
 	maxHedgeDebt           = 32 * hedgeCost
 	// hedgeDebtLifetime is the time without a slow lookup after which the debt is forgotten.
 	hedgeDebtLifetime = time.Second
+	// An executor counts as replying until maxReplyGap after its last reply, or maxIndebtedReplyGap while its hedges
+	// are postponed. Each short pause of its host would otherwise release all of them.
+	maxReplyGap, maxIndebtedReplyGap = timeouts.ReadHedge / 2, timeouts.ReadHedge * 3 / 2
+	// congestionFactor times the queue delay covers most round trips of a congested host, with the waits of their writes.
+	congestionFactor = 2
 )
 
 // hedgeCredit belongs to the lookups that are sent to one node. The zero value has no debt.
@@ -44,6 +49,18 @@ func (c *hedgeCredit) admitHedge(now time.Duration, wasPostponed bool) bool {
 	return false
 }
 
+func (c *hedgeCredit) getMaxReplyGap() time.Duration {
+	if c.debt.Load() >= maxHedgeDebt/2 {
+		return maxIndebtedReplyGap
+	}
+	return maxReplyGap
+}
+
+// getCongestionDelay returns the time that this host's own queue of packets may add to a lookup, and so to its hedge too.
+func (r *Router) getCongestionDelay() time.Duration {
+	return congestionFactor * r.config.GetQueueDelay()
+}
+
 // recordWin notes a hedge that has answered before the first attempt, after duration.
 func (c *hedgeCredit) recordWin(duration time.Duration) {
 	if duration < timeouts.ReadHedge {
@@ -54,7 +71,7 @@ func (c *hedgeCredit) recordWin(duration time.Duration) {
 // payForLookupHedge reports whether the lookup a, which has passed its hedgeAt, is hedged now.
 func (r *Router) payForLookupHedge(now time.Duration, a *firstAttempt) bool {
 	target := r.getLookupTarget(a.node)
-	isReplying := now-time.Duration(target.repliedAt.Load()) < timeouts.ReadHedge/2
+	isReplying := now-time.Duration(target.repliedAt.Load()) < target.hedges.getMaxReplyGap()+r.getCongestionDelay()
 	if !isReplying || now-a.startedAt >= timeouts.SlowHedge || r.isKnownDown(now, a.node, a.startedAt) {
 		return r.payForHedge(now, a.node, a.startedAt)
 	}

@@ -141,7 +141,7 @@ func (l *pendingLookup) sendRemote() {
 			l.request.RequestedValidity += min(l.lease.RoundTrip, object.DefaultValidity)
 		}
 	}
-	l.hedgeAt = l.startedAt + timeouts.ReadHedge
+	l.hedgeAt = l.startedAt + timeouts.ReadHedge + r.getCongestionDelay()
 	r.lookupCount.Inc()
 	r.config.Network.Go(l.node, transport.ClassRequest, transport.MethodMetadataLookup, &l.request, timeouts.Request,
 		l.acceptRemote)
@@ -169,7 +169,7 @@ func (l *pendingLookup) acceptLocal(record *object.Record, reply cachelease.Repl
 }
 
 func (l *pendingLookup) acceptRemote(payload []byte, err error) {
-	l.router.getLookupTarget(l.node).recordResult(l.startedAt, clock.Now(), err)
+	l.router.getLookupTarget(l.node).recordResult(l.startedAt+l.router.getCongestionDelay(), clock.Now(), err)
 	l.router.recordReply(l.node, transport.MethodMetadataLookup, l.slots, err)
 	if err == nil {
 		err = codec.Decode(payload, &l.response)

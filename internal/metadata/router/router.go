@@ -57,6 +57,8 @@ type Config struct {
 	CacheBytes int64
 	// IsDiskStalled, which may be nil, reports whether the disk of the node's blocks makes no progress.
 	IsDiskStalled func() bool
+	// GetQueueDelay is transport.GetQueueDelay if it is nil.
+	GetQueueDelay func() time.Duration
 	// Logger and Registerer may be nil.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -116,6 +118,9 @@ type heartbeatSample struct {
 func New(config Config) *Router {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.GetQueueDelay == nil {
+		config.GetQueueDelay = transport.GetQueueDelay
 	}
 	newCounter := func(name, help string) prometheus.Counter {
 		return promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{Namespace: "tierstore", Subsystem: "router", Name: name, Help: help})

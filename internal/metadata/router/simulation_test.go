@@ -32,6 +32,7 @@ type routerSimulation struct {
 	// remoteCount counts the attempts that left the site.
 	remoteCount  atomic.Int64
 	renewalClass atomic.Int64
+	queueDelay   atomic.Int64
 	// suspect is the voter that the others suspect, or zero. inquiryCount counts the calls of askSibling.
 	suspect, inquiryCount atomic.Int64
 	// getLookupWait, unless it is nil, returns the time for which a lookup waits at an executor.
@@ -91,7 +92,7 @@ func newRouterSimulation(t *testing.T, seed uint64) *routerSimulation {
 	for _, id := range s.state.Voters {
 		s.state.Roster = append(s.state.Roster, cluster.Member{Node: id, JoinedAt: 1})
 	}
-	s.router = New(Config{Self: self, Initial: &s.state.Map, Network: s})
+	s.router = New(Config{Self: self, Initial: &s.state.Map, Network: s, GetQueueDelay: func() time.Duration { return time.Duration(s.queueDelay.Load()) }})
 	t.Cleanup(s.router.Close)
 	time.Sleep(time.Second)
 	require.True(t, s.router.IsServing())
