@@ -28,6 +28,9 @@ type UndecidedCommitError struct {
 func (e *UndecidedCommitError) Error() string { return e.cause.Error() }
 func (e *UndecidedCommitError) Unwrap() error { return e.cause }
 
+// IsDecided reports whether a CancelCommit of e has succeeded.
+func (e *UndecidedCommitError) IsDecided() bool { return e.isDecided.Load() }
+
 // markUndecided returns err, the result of request, as an *UndecidedCommitError if it is one.
 func markUndecided(request *clientwire.CommitRequest, err error) error {
 	if !errors.Is(err, ErrUnknownOutcome) || len(request.Mutations) == 0 {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -99,6 +100,9 @@ func (fs *fileSystem) handOver(successor, control supervisor.Channel) error {
 			resumeQueue()
 		}
 	}()
+	if err == nil {
+		err = fs.cancelUndecidedCommits()
+	}
 	if err != nil {
 		return err
 	}
@@ -108,7 +112,9 @@ func (fs *fileSystem) handOver(successor, control supervisor.Channel) error {
 	}
 	_ = successor.SetDeadline(time.Now().Add(stateTransferTimeout))
 	contentSize := max(0, fs.volume.Store.DirtyMemory.Load()+fs.volume.ReadMemory.GetSize())
-	if state.formatVersion == handoverformat.V1 {
+	if uncancelled := fs.volume.Store.Undecided.ListUncancelled(); len(uncancelled) > 0 {
+		err = fmt.Errorf("a commit has just got no answer (%s): %w", uncancelled[0].Error(), unix.EBUSY)
+	} else if state.formatVersion == handoverformat.V1 {
 		err = fs.volume.Store.Locks.CheckPreviousFormat()
 	}
 	if err == nil {
@@ -131,6 +137,19 @@ func (fs *fileSystem) handOver(successor, control supervisor.Channel) error {
 	_ = successor.SetDeadline(time.Time{})
 	// A failure is a crash of the successor, which the supervisor handles.
 	_ = successor.SendMessage(&handoverEnd{*fs.server.Release(), pausedAt, fs.handover.count + 1})
+	return nil
+}
+
+// cancelUndecidedCommits precedes a handover. The state lacks those commits, so they could overwrite the writes of the successor.
+func (fs *fileSystem) cancelUndecidedCommits() error {
+	store := fs.volume.Store
+	ctx, cancel := context.WithTimeout(store.Context, store.Timeout)
+	defer cancel()
+	for _, commit := range store.Undecided.ListUncancelled() {
+		if err := store.Client.CancelCommit(ctx, commit); err != nil {
+			return fmt.Errorf("cancel a commit that got no answer: %w", err)
+		}
+	}
 	return nil
 }
 

@@ -41,6 +41,20 @@ func (u *undecidedCommits) HasKey(key string) bool {
 	return len(u.findCommits([]CommitTarget{{Key: key}})) > 0
 }
 
+// ListUncancelled returns the commits that may still apply. One with several targets is repeated.
+func (u *undecidedCommits) ListUncancelled() (uncancelled []*clientcore.UndecidedCommitError) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, commits := range u.byTarget {
+		for _, commit := range commits {
+			if !commit.IsDecided() {
+				uncancelled = append(uncancelled, commit)
+			}
+		}
+	}
+	return uncancelled
+}
+
 // RecordCommit follows a commit to targets that has returned err.
 func (u *undecidedCommits) RecordCommit(err error, targets ...CommitTarget) {
 	commit, isUndecided := errors.AsType[*undecidedCommit](err)
