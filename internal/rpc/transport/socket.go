@@ -27,18 +27,20 @@ type socket struct {
 	// buffered input is exhausted.
 	beforeRead, afterRead func()
 	readBuffer, unread    []byte
+	readBufferBytes       int
 	framesSinceWait       int
 	bytesSinceYield       int
 
 	// writeMutex is needed because TLS writes alerts from the reader goroutine.
-	writeMutex   sync.Mutex
-	isCollecting bool
-	ciphertext   []byte
+	writeMutex          sync.Mutex
+	isCollecting        bool
+	ciphertext          []byte
+	lastCiphertextBytes int
 }
 
 func newSocket(connection net.Conn) (*socket, error) {
 	tcp, _ := connection.(*net.TCPConn)
-	s := &socket{TCPConn: tcp, readBuffer: make([]byte, minReadBufferBytes)}
+	s := &socket{TCPConn: tcp, readBufferBytes: minReadBufferBytes}
 	s.beforeRead, s.afterRead = func() {}, func() {}
 	err := s.initializeRawSocket()
 	if err != nil {
@@ -79,7 +81,7 @@ func (s *socket) Read(destination []byte) (int, error) {
 		case len(s.unread) == 0:
 			return 0, io.EOF
 		case len(s.unread) == len(s.readBuffer) && len(s.readBuffer) < maxReadBufferBytes:
-			s.readBuffer = make([]byte, 2*len(s.readBuffer))
+			s.readBufferBytes *= 2
 		}
 		s.hasProgressed.Store(true)
 		s.afterRead()
@@ -94,7 +96,7 @@ func (s *socket) Write(data []byte) (int, error) {
 		return s.TCPConn.Write(data)
 	}
 	s.writeMutex.Lock()
-	s.ciphertext = append(s.ciphertext, data...)
+	s.appendCiphertext(data)
 	s.writeMutex.Unlock()
 	return len(data), nil
 }

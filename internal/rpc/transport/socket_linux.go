@@ -62,14 +62,24 @@ func (s *socket) delayAcknowledgements() {
 }
 
 func (s *socket) readDescriptor(descriptor uintptr) bool {
+	s.prepareReadBuffer()
 	count, _, errno := syscall.RawSyscall6(syscall.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&s.readBuffer[0])), uintptr(len(s.readBuffer)), 0, 0, 0)
 	s.readErrno = errno
 	if errno == 0 {
 		s.unread, s.bytesSinceYield = s.readBuffer[:count], s.bytesSinceYield+int(count)
 	} else {
 		s.framesSinceWait, s.bytesSinceYield = 0, 0
+		s.releaseReadBuffer()
 	}
 	return errno != syscall.EAGAIN
+}
+
+// releaseReadBuffer precedes a wait for input.
+func (s *socket) releaseReadBuffer() {
+	if len(s.readBuffer) > maxOwnedBufferBytes {
+		releaseSocketBuffer(s.readBuffer)
+		s.readBuffer, s.unread = nil, nil
+	}
 }
 
 func (s *socket) writeDescriptor(descriptor uintptr) bool {
@@ -90,7 +100,8 @@ func (s *socket) writeDescriptor(descriptor uintptr) bool {
 			s.hasProgressed.Store(true)
 		}
 	}
-	s.ciphertext, s.writtenBytes = s.ciphertext[:0], 0
+	s.clearCiphertext()
+	s.writtenBytes = 0
 	return true
 }
 

@@ -19,6 +19,7 @@ func (*socket) delayAcknowledgements() {}
 
 // fillReadBuffer waits for input and sets s.unread.
 func (s *socket) fillReadBuffer() error {
+	s.prepareReadBuffer()
 	count, err := s.TCPConn.Read(s.readBuffer)
 	s.unread = s.readBuffer[:count]
 	s.bytesSinceYield += count
@@ -44,6 +45,6 @@ func (s *socket) flush(mayBlock bool) (isComplete bool, err error) {
 			s.hasProgressed.Store(true)
 		}
 	}
-	s.ciphertext = s.ciphertext[:0]
+	s.clearCiphertext()
 	return true, nil
 }
