@@ -51,7 +51,9 @@ type connection struct {
 	// reservations and awaitedBytes implement Request.ReserveReply.
 	reservations *semaphore.Weighted
 	awaitedBytes atomic.Int64
-	closed       chan struct{}
+	// incomingBytes is the size of the large request that is being read, or zero.
+	incomingBytes atomic.Int64
+	closed        chan struct{}
 	// isBeingReplaced is set by applyRoute.
 	isBeingReplaced atomic.Bool
 	// carriesReads is set by noteMethod.
@@ -182,7 +184,15 @@ func (c *connection) readFrame(reader *bufio.Reader, transient *Request) error {
 		registered = c.network.handlers[header.method].Load()
 	}
 	isTransient := registered != nil && registered.isTransient
+	isLarge := c.peer == nil && header.payloadBytes >= minUnreadBytes
+	if isLarge {
+		c.incomingBytes.Store(int64(header.payloadBytes))
+		c.network.unreadReplies.recordReply(c)
+	}
 	payload, err := readPayload(reader, int(header.payloadBytes), isTransient)
+	if isLarge {
+		c.incomingBytes.Store(0)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -9,6 +9,7 @@ import (
 )
 
 // Each connection bounds its own queue of replies, and this file bounds their sum over all clients.
+// A request that has arrived in part counts as an unread reply of its size.
 const (
 	// minUnreadBytes is the queue length from which a connection counts.
 	minUnreadBytes = 16 << 10
@@ -24,16 +25,18 @@ type unreadReplies struct {
 	isChecking atomic.Bool
 }
 
-// recordReply follows the queueing of a reply on c.
+// recordReply follows the queueing of a reply on c, or the start of a large request.
 func (u *unreadReplies) recordReply(c *connection) {
 	if hasUnreadReplies(c) && !u.isChecking.Load() {
 		u.startChecks()
 	}
 }
 
+func getUnreadBytes(c *connection) int64 { return c.queuedBytes.Load() + c.incomingBytes.Load() }
+
 func hasUnreadReplies(c *connection) bool {
-	// A connection that has queued something has its credential.
-	return c.queuedBytes.Load() >= minUnreadBytes && c.credential.Node == 0
+	// A connection that has queued or read something has its credential.
+	return getUnreadBytes(c) >= minUnreadBytes && c.credential.Node == 0
 }
 
 func (u *unreadReplies) startChecks() {
@@ -71,7 +74,7 @@ func (u *unreadReplies) runChecks() {
 func (u *unreadReplies) checkConnections(previousCounts map[*connection]int) map[*connection]int {
 	connections, counts, totalBytes := u.listConnections(), make(map[*connection]int), int64(0)
 	for _, c := range connections {
-		totalBytes += c.queuedBytes.Load()
+		totalBytes += getUnreadBytes(c)
 		counts[c] = previousCounts[c] + 1
 		if c.socket.hasProgressed.Swap(false) {
 			counts[c] = 0
@@ -79,11 +82,11 @@ func (u *unreadReplies) checkConnections(previousCounts map[*connection]int) map
 	}
 	slices.SortFunc(connections, func(a, b *connection) int { return cmp.Compare(counts[b], counts[a]) })
 	for _, c := range connections {
-		limitBytes, queuedBytes := u.network.config.MaxUnreadBytes, c.queuedBytes.Load()
+		limitBytes, queuedBytes := u.network.config.MaxUnreadBytes, getUnreadBytes(c)
 		if totalBytes <= limitBytes || counts[c] < maxStalledChecks {
 			break
 		}
-		err := fmt.Errorf("client %s has stopped reading %d bytes of replies, and those of all clients exceed %d", c.credential.Name, queuedBytes, limitBytes)
+		err := fmt.Errorf("client %s has stopped with %d bytes of unread replies and unfinished requests, and those of all clients exceed %d", c.credential.Name, queuedBytes, limitBytes)
 		u.network.config.Logger.Warn("closing connection", "error", err)
 		c.close(err)
 		totalBytes -= queuedBytes
