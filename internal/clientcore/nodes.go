@@ -67,7 +67,7 @@ func (c *Client) ImportNodes(list *clientwire.NodeList) {
 
 // addEndpoint adds node to a set that is not yet published.
 func (p *pool) addEndpoint(set *nodeSet, node Node) *endpoint {
-	e := newEndpoint(node, p.identity)
+	e := newEndpoint(node, p.identity, p.site)
 	set.endpoints = append(set.endpoints, e)
 	set.grantors = append(set.grantors, e)
 	e.grantorID = cluster.NodeID(len(set.grantors))

@@ -94,12 +94,16 @@ type endpoint struct {
 	slowness
 }
 
-func newEndpoint(node Node, identity *security.Identity) *endpoint {
+func newEndpoint(node Node, identity *security.Identity, clientSite int) *endpoint {
+	newPeer := transport.NewPeer
+	if node.Site != clientSite {
+		newPeer = transport.NewOtherSitePeer
+	}
 	e := &endpoint{Node: node, addressHash: xxh3.HashString(node.Address), preference: rand.Uint64()}
-	e.requests = transport.NewPeer(identity, node.Address)
-	e.leases = transport.NewPeer(identity, node.Address)
+	e.requests = newPeer(identity, node.Address)
+	e.leases = newPeer(identity, node.Address)
 	for index := range e.bulk {
-		e.bulk[index] = transport.NewPeer(identity, node.Address)
+		e.bulk[index] = newPeer(identity, node.Address)
 	}
 	for kind := range e.windows {
 		e.windows[kind] = admission.NewLimiter("requests to one node", maxWindow, 0)

@@ -43,7 +43,7 @@ func dialSession(ctx context.Context, address string, config *tls.Config) (*sess
 	if err != nil {
 		return nil, err
 	}
-	established, err := runHandshake(ctx, tcp, config, true, 0)
+	established, err := runHandshake(ctx, tcp, config, nil)
 	// crypto/tls does not export the type of a received alert.
 	if remote, ok := errors.AsType[*net.OpError](err); ok && remote.Op == "remote error" {
 		if strings.Contains(remote.Error(), "certificate") {
@@ -55,12 +55,17 @@ func dialSession(ctx context.Context, address string, config *tls.Config) (*sess
 	return established, err
 }
 
-// runHandshake closes tcp on failure. A TLS 1.3 client finishes before the server
-// has verified it, so the server confirms with one byte, clusterVersion. Until then
+// acceptor is the accepting side of a handshake.
+type acceptor struct {
+	clusterVersion protocol.Version
+	// beforeRead runs each time the handshake waits for the dialler.
+	beforeRead func()
+}
+
+// runHandshake closes tcp on failure. server is nil in the dialler. A TLS 1.3 client finishes before
+// the server has verified it, so the server confirms with one byte, its clusterVersion. Until then
 // nothing is sent, and a rejected client's calls fail with ErrNotSent.
-func runHandshake(
-	ctx context.Context, tcp net.Conn, config *tls.Config, isClient bool, clusterVersion protocol.Version,
-) (_ *session, err error) {
+func runHandshake(ctx context.Context, tcp net.Conn, config *tls.Config, server *acceptor) (_ *session, err error) {
 	socket, err := newSocket(tcp)
 	if err != nil {
 		tcp.Close()
@@ -79,11 +84,12 @@ func runHandshake(
 			socket.Close()
 		}
 	}()
-	confirmation := []byte{byte(clusterVersion)}
-	if isClient {
+	confirmation := []byte{0}
+	if server == nil {
 		s.tls = tls.Client(s.socket, config)
 		_, err = io.ReadFull(s.tls, confirmation)
 	} else {
+		confirmation[0], socket.beforeRead = byte(server.clusterVersion), server.beforeRead
 		s.tls = tls.Server(s.socket, config)
 		_, err = s.tls.Write(confirmation)
 	}

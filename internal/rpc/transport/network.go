@@ -35,7 +35,7 @@ type Config struct {
 	AdmitClient func() bool
 	// Audit, unless it is nil, receives each AuditEvent. It must not block.
 	Audit func(AuditEvent)
-	// MaxUnreadBytes, unless it is zero, bounds the replies that wait for clients which have stopped reading.
+	// MaxUnreadBytes, unless it is zero, bounds the unread replies and unfinished requests of clients that have stopped.
 	MaxUnreadBytes int64
 }
 
@@ -49,6 +49,7 @@ type Network struct {
 	handlers      [256]atomic.Pointer[registeredHandler]
 	local         localPeer
 	dialSlots     dialSlots
+	handshakes    handshakeQueue
 	replyPacer    replyPacer
 	unreadReplies unreadReplies
 	// peers is indexed by the high and the low byte of a node ID.

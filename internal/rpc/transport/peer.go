@@ -46,6 +46,8 @@ type Peer struct {
 	identity    *security.Identity
 	getAddress  func() string
 	maxInterval time.Duration
+	// serverName is that of a client's handshakes.
+	serverName string
 	// network, id, site and class are zero in a client.
 	network *Network
 	id      cluster.NodeID
@@ -72,6 +74,13 @@ type Peer struct {
 // needs to separate small requests from bulk data creates two.
 func NewPeer(identity *security.Identity, address string) *Peer {
 	return newPeer(context.Background(), identity, address, func() string { return address })
+}
+
+// NewOtherSitePeer is NewPeer for a node outside the client's site, which serves the handshakes of its own site first.
+func NewOtherSitePeer(identity *security.Identity, address string) *Peer {
+	p := NewPeer(identity, address)
+	p.serverName = serverNameOfOtherSiteClient
+	return p
 }
 
 func newPeer(ctx context.Context, identity *security.Identity, name string, getAddress func() string) *Peer {

@@ -134,7 +134,7 @@ func (p *Peer) openTunnel(ctx context.Context, relay *cluster.Node) (net.Conn, e
 	if err != nil {
 		return nil, err
 	}
-	outer, err := runHandshake(ctx, tcp, p.newNamedConfig(relay.ID, formatServerName(relayTargetPrefix, p.id)), true, 0)
+	outer, err := runHandshake(ctx, tcp, p.newNamedConfig(relay.ID, formatServerName(relayTargetPrefix, p.id)), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +163,7 @@ func (p *Peer) runRelayedHandshake(ctx context.Context, tcp net.Conn, relay, tar
 		tcp.Close()
 		return nil, err
 	}
-	established, err := runHandshake(ctx, tcp, p.newNamedConfig(p.id, formatServerName(relayViaPrefix, relay.ID)), true, 0)
+	established, err := runHandshake(ctx, tcp, p.newNamedConfig(p.id, formatServerName(relayViaPrefix, relay.ID)), nil)
 	if err != nil {
 		return nil, fmt.Errorf("through node %s: %w", relay.Name, err)
 	}

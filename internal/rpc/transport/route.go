@@ -69,7 +69,11 @@ func (p *Peer) dialRoute(ctx context.Context) (established *session, err error) 
 }
 
 func (p *Peer) dialDirectly(ctx context.Context) (*session, error) {
-	return dialSession(ctx, p.getAddress(), addProtocol(p.identity.NewClientConfig(p.id)))
+	serverName := p.serverName
+	if p.identity.GetCredential().Node != 0 {
+		serverName = serverNameOfNode
+	}
+	return dialSession(ctx, p.getAddress(), p.newNamedConfig(p.id, serverName))
 }
 
 // applyRoute moves the connections to site onto its route. If isOldPathDown, it closes

@@ -6,7 +6,9 @@ import (
 	"io"
 	"maps"
 	"net"
+	"runtime"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -19,6 +21,8 @@ import (
 
 const (
 	maxConcurrentHandshakes = 1024
+	// acceptsPerYield keeps a backlog of connections from filling the run queue ahead of leases and elections.
+	acceptsPerYield = 16
 	// maxClientConnections does not apply to nodes, so clients cannot exclude them.
 	maxClientConnections = 8192
 )
@@ -27,7 +31,10 @@ func (n *Network) acceptConnections() {
 	config := addProtocol(n.config.Identity.NewServerConfig())
 	handshakeSlots := make(chan struct{}, maxConcurrentHandshakes)
 	logLimiter := rate.Sometimes{Interval: time.Second}
-	for {
+	for acceptCount := 1; ; acceptCount++ {
+		if acceptCount%acceptsPerYield == 0 {
+			runtime.Gosched()
+		}
 		tcp, err := n.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -39,8 +46,12 @@ func (n *Network) acceptConnections() {
 		}
 		handshakeSlots <- struct{}{}
 		go func() {
-			established, err := runHandshake(n.ctx, tcp, config, false, n.GetClusterVersion())
-			<-handshakeSlots
+			// A queued handshake frees its slot, so that the connections of nodes are still accepted.
+			releaseSlot := sync.OnceFunc(func() { <-handshakeSlots })
+			queuedConfig, finishKeyExchange := n.handshakes.applyTo(config, releaseSlot)
+			established, err := runHandshake(n.ctx, tcp, queuedConfig, &acceptor{n.GetClusterVersion(), finishKeyExchange})
+			finishKeyExchange()
+			releaseSlot()
 			if err == nil {
 				err = n.serveSession(established)
 			}
