@@ -62,6 +62,8 @@ type health struct {
 	longSilences [len(bulkSilenceTicks)]atomic.Pointer[chan struct{}]
 	// hasReplied and wasUsed are set by requests and cleared by the monitor.
 	hasReplied, wasUsed, isProbing atomic.Bool
+	// isDeferred is set by probeCandidates, and cleared by the node's next probe.
+	isDeferred atomic.Bool
 	// isVoter is that of the node's last HelloReply, and isOverdue is set by checkVoter.
 	isVoter, isOverdue atomic.Bool
 	// probeEnded is closed and replaced when a probe has ended.
@@ -107,16 +109,9 @@ func (p *pool) setHealth(e *endpoint, cause error) {
 	} else {
 		hasChanged = e.status.Suspect(fmt.Errorf("node %s: %w", e.Name, cause))
 	}
-	if hasChanged && e.isCandidate.Load() {
+	hasDeferred := hasChanged && cause != nil && !p.isPinned && p.probeCandidates(e)
+	if hasDeferred || hasChanged && e.isCandidate.Load() {
 		p.updateRoute()
-	}
-	if hasChanged && cause != nil && !p.isPinned {
-		// The whole site may be gone. Probing the others now avoids finding out one by one.
-		for _, other := range p.getNodes().candidates {
-			if e.isCandidate.Load() || other.Site == e.Site {
-				p.startProbe(other)
-			}
-		}
 	}
 }
 
@@ -124,6 +119,7 @@ func (p *pool) startProbe(e *endpoint) {
 	if !e.isProbing.CompareAndSwap(false, true) {
 		return
 	}
+	e.isDeferred.Store(false)
 	nodes := p.getNodes()
 	request := clientwire.HelloRequest{HomesHash: nodes.getHomes(e.Site).getHash()}
 	if !p.hasStaticNodes {
@@ -204,6 +200,8 @@ type monitor struct {
 	dialCredit int64
 	// probeTimes is the buffer of reviewSlowNodes.
 	probeTimes []int64
+	// remainingDialTicks counts down to the dial of a deferred node. The monitor owns it.
+	remainingDialTicks int
 }
 
 // waitForTick returns once the current tick, if any, has ended. The nodes of a lost site are suspected in
@@ -293,6 +291,7 @@ func (p *pool) checkEndpoints() (isBusy bool) {
 	p.queue.recordTick(sentCount, queuedCount)
 	p.chooseHomeCount(p.queue.requestRate / monitorInterval.Seconds())
 	p.dialHomes(sentCount)
+	p.dialDeferredNode()
 	p.reviewSlowNodes()
 	return isBusy
 }
@@ -314,7 +313,7 @@ func (p *pool) getSilenceLimit(e *endpoint) int {
 // requests a second each, so they probe it only as often as they could fill a backlog.
 func (e *endpoint) isProbeDue(isBusy bool) bool {
 	switch {
-	case e.ticksSinceProbe < probeTicks:
+	case e.ticksSinceProbe < probeTicks || e.isDeferred.Load() && e.isCandidate.Load():
 		return false
 	case e.backlog.GetSentCount()-e.sentCountAtProbe >= minBacklog || !e.isHealthy() || e.isSlownessProbeDue():
 		return true

@@ -1,0 +1,78 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+)
+
+// Thousands of light clients suspect a node together, and a node that is busy with their handshakes looks silent too. So
+// such a client dials only one node in each site, which outlasts the loss of a site plus a node. Its other candidates
+// get no request until they have been dialled, one at a time. See journal/bug-handshakes-stop-cluster.md.
+const (
+	// A client below maxLightRequestsPerTick is light.
+	maxLightRequestsPerTick = 10
+	// A late handshake in the client's own site is hedged there too.
+	maxOwnSiteDials, maxOtherSiteDials = 2, 1
+	// The next deferred node is dialled after one to three times deferredDialTicks.
+	deferredDialTicks = 40
+)
+
+var errDialDeferred = fmt.Errorf("not dialled while other nodes fail: %w", errSilent)
+
+// probeCandidates follows the suspicion of e. Its whole site may be gone, and probing the
+// others now avoids finding out one by one. The caller holds p.mutex.
+func (p *pool) probeCandidates(e *endpoint) (hasDeferred bool) {
+	candidates, isLight := p.getNodes().candidates, p.queue.requestsPerTick.Load() < maxLightRequestsPerTick
+	// usedDials is indexed by site. A healthy connection leaves no need for a dial.
+	usedDials := make(map[int]int)
+	for _, other := range candidates {
+		switch cause := other.status.GetCause(); {
+		case other.isConnected() && cause == nil:
+			usedDials[other.Site] = maxOwnSiteDials
+		case !other.isConnected() && !other.isUndialled() && (cause == nil || errors.Is(cause, errSilent)):
+			usedDials[other.Site]++
+		}
+	}
+	for _, other := range candidates {
+		maxDials := maxOtherSiteDials
+		if other.Site == p.site {
+			maxDials = maxOwnSiteDials
+		}
+		switch {
+		case !e.isCandidate.Load() && other.Site != e.Site:
+		case !isLight || !other.isUndialled():
+			p.startProbe(other)
+		case usedDials[other.Site] < maxDials:
+			usedDials[other.Site]++
+			p.startProbe(other)
+		case !other.isDeferred.Swap(true):
+			hasDeferred = other.status.Suspect(fmt.Errorf("node %s: %w", other.Name, errDialDeferred)) || hasDeferred
+		}
+	}
+	return hasDeferred
+}
+
+// isUndialled reports whether a probe of e would start a handshake.
+func (e *endpoint) isUndialled() bool {
+	return e.isDeferred.Load() || e.isHealthy() && !e.isConnected() && !e.isProbing.Load() && !e.wasUsed.Load()
+}
+
+// dialDeferredNode runs one tick. It skips the sites that the route does not lead to, except the client's own.
+func (p *pool) dialDeferredNode() {
+	current := p.route.Load().endpoints
+	for _, e := range p.getNodes().candidates {
+		if !e.isDeferred.Load() || e.Site != p.site && len(current) > 0 && e.Site != current[0].Site {
+			continue
+		}
+		remainingTicks := &p.monitor.remainingDialTicks
+		if *remainingTicks == 0 {
+			*remainingTicks = deferredDialTicks + rand.N(2*deferredDialTicks)
+		}
+		*remainingTicks--
+		if *remainingTicks == 0 {
+			p.startProbe(e)
+		}
+		return
+	}
+}
