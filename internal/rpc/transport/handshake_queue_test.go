@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/virtualtime"
 )
 
 // startKeyExchange returns when q admits or sheds a ClientHello with serverName.
@@ -20,7 +21,7 @@ func startKeyExchange(q *handshakeQueue, serverName string) (finish func(), _ er
 }
 
 func TestHandshakeQueueServesTheOwnSiteAndTheNewestFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		var q handshakeQueue
 		finishFirst, err := startKeyExchange(&q, "")
 		require.NoError(t, err)
@@ -41,7 +42,7 @@ func TestHandshakeQueueServesTheOwnSiteAndTheNewestFirst(t *testing.T) {
 }
 
 func TestHandshakeQueueShedsTheOldestAndTheExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.Run(t, func(t *testing.T) {
 		var q handshakeQueue
 		finishFirst, err := startKeyExchange(&q, "")
 		require.NoError(t, err)

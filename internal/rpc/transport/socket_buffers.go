@@ -41,7 +41,8 @@ func (s *socket) prepareReadBuffer() {
 func (s *socket) appendCiphertext(data []byte) {
 	if size := len(s.ciphertext) + len(data); size > cap(s.ciphertext) {
 		previous := s.ciphertext
-		s.ciphertext = append(acquireSocketBuffer(max(size, s.lastCiphertextBytes))[:0], previous...)
+		s.ciphertext = acquireSocketBuffer(max(size, s.lastCiphertextBytes))[:len(previous)]
+		copy(s.ciphertext, previous)
 		releaseSocketBuffer(previous)
 	}
 	s.ciphertext = append(s.ciphertext, data...)
