@@ -179,3 +179,8 @@ And do VMs of 4 vCPUs, with 2.5 homes and a generator or with one mount, carry t
 
 **Question.** What does the loss of a site cost at 1.62 million operations/s, and do the other two then carry that rate for a minute with at most 0.1% failed? Earlier runs had at most 254 VMs, whose
 limit of packets was the suspected cause of their latency, so this one has more and smaller ones. Nothing smaller has the 600 holders, 48 executors and sparse connections that set that latency.
+
+## Few busy clients, on 45 machines
+
+**Question.** The run on 484 VMs had a Go client on each home's VM, and so the sparsest connections. Does one VM of 6 vCPUs carry a mount and a Go client with a sixtieth of the peak on schedule, and another five homes?
+Then the full size fits into 256 VMs. The run also tries two benchmarks in succession on one cluster, so that an overload at the peak does not void the measurement of the kill.
