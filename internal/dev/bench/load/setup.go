@@ -27,9 +27,9 @@ const (
 	maxSharedPreloadBytesInFlight, minPreloadBytesInFlight = 6 << 20, 256 << 10
 	// setupTimeout bounds the retries of one request of the preload or the audit.
 	setupTimeout = time.Minute
-	// A generator has minAuditConcurrency audit reads in flight per site, and its share of
-	// sharedAuditConcurrency more.
-	minAuditConcurrency, maxAuditConcurrency, sharedAuditConcurrency = 32, 256, 1024
+	// A generator has minAuditConcurrency audit reads in flight per site, and an equal part of
+	// sharedAuditConcurrency more, as it has an equal part of the keys.
+	minAuditConcurrency, maxAuditConcurrency, sharedAuditConcurrency = 32, 256, 16384
 )
 
 // retrySetup calls request until it succeeds or setupTimeout has passed.
@@ -128,8 +128,7 @@ func (g *Generator) Audit(request AuditRequest, _ *None) error {
 	group, ctx := errgroup.WithContext(g.ctx)
 	var readCount atomic.Int64
 	bytesInFlight := semaphore.NewWeighted(256 << 20)
-	share := g.config.SiteShare
-	concurrency := int(min(maxAuditConcurrency, minAuditConcurrency+sharedAuditConcurrency*share.Weight/share.Total))
+	concurrency := min(maxAuditConcurrency, minAuditConcurrency+sharedAuditConcurrency/g.config.Count)
 	for _, site := range request.Sites {
 		var nextPosition atomic.Int64
 		for count := 0; count < concurrency && g.drivesSite(site); count++ {
