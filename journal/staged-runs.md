@@ -175,12 +175,25 @@ The round trips measured 21.4, 29.6 and 43.6 ms, and the hosts withheld 12-15% o
 **Question.** Two large runs mistimed their kill. Each host of the lost site now counts from the end of the warmup, as its own generator reports it, and that worked in 16 network namespaces. Does it on separate machines?
 And do VMs of 4 vCPUs, with 2.5 homes and a generator or with one mount, carry their share of the peak with the workload's own cache limits, on schedule? That sizes the full run.
 
-## Three full sites at the peak, on about 470 machines
+One run of `f32e22b` at 178,000 operations/s on 3 x 39 nodes, for 19 core-hours. It was valid, with no failure and no violation. The kill was 8-16 ms late, and writes stalled for 229 ms.
+Reads had a p50 / p99 of 9 / 110 ms, and commits of 122 / 323. A home's VM sent 12,400 packets a second and had 1.35 vCPUs idle, and a mount's had 2.4.
+
+## Three full sites at the peak, on 484 machines
 
 **Question.** What does the loss of a site cost at 1.62 million operations/s, and do the other two then carry that rate for a minute with at most 0.1% failed? Earlier runs had at most 254 VMs, whose
 limit of packets was the suspected cause of their latency, so this one has more and smaller ones. Nothing smaller has the 600 holders, 48 executors and sparse connections that set that latency.
 
-## Few busy clients, on 45 machines
+It was void; see [where the time goes](time-at-full-size.md#three-full-sites-at-the-peak-at-f32e22b).
+
+## Few busy clients, on 46 machines
 
 **Question.** The run on 484 VMs had a Go client on each home's VM, and so the sparsest connections. Does one VM of 6 vCPUs carry a mount and a Go client with a sixtieth of the peak on schedule, and another five homes?
 Then the full size fits into 256 VMs. The run also tries two benchmarks in succession on one cluster, so that an overload at the peak does not void the measurement of the kill.
+
+One run of `19b6cd8`, for 19 core-hours. Both benchmarks were valid, with no failure and no violation. At 81,000 operations/s the kill stalled writes for 196 ms. At 162,000 with the site down, reads took 14 / 231 ms and commits 127 / 326.
+A client's VM had 2.6 vCPUs idle and sent 4,200 packets a second, and its generators were 3 ms late at p99. A VM with five homes had 1.55 idle and sent 13,800. So clients' VMs can take one or two homes.
+
+## Few busy clients at the full size, on 256 machines
+
+**Question.** The run on 484 VMs went at the speed of its slowest voter and executors, and failed the reads that they shed. The changes for that have run only in the model and on a tenth of the size, which has too few nodes to always have a slow one.
+Do 3 x 300 nodes now carry the peak for a minute in a valid run, and how long do writes stall when a site is killed at half of it?

@@ -169,9 +169,69 @@ The Go client had 1,438,000 of the peak's operations. It failed 0.8% of them in 
 
 A commit at the peak took 70 ms for its pack, 65 until executed and 35 until stable, and did not wait for admission. Executors used 2 of 6 vCPUs. Homes hedged 3,000-20,000 lookups a second instead of 70,000-95,000.
 
-## What stands in the way
+### What stood in the way
 
 1. **A mount needs idle processors.** Each shared its VM with three or four homes and two generators, which left one vCPU idle. It then carried 1,700 operations/s, against 1,300 before, and made 3.4 requests for each.
    [On a VM of its own](staged-runs.md#a-sites-loss-with-packs-and-mounts-on-100-machines) it carried its share, unless the host withheld a third of the processors.
 2. **Homes' VMs are near their limit of packets,** with 18,000-26,000 a second. That is the probable cause of a read's 35 ms on a network of 2-3 ms.
 3. **Packs add 70 ms to a commit,** and these voters' links carry only a quarter of the peak's values without them. A p99 of 130 ms needs faster links.
+
+## Three full sites at the peak, at `f32e22b`
+
+The nodes were those of `f32e22b`, and the benchmark had the new timing of the kill. Sites 0 and 2 had 175 VMs of 4 or 5 vCPUs each, with 27 metadata nodes, 273 homes and 30 mounts, and site 1 had 133 with 20 mounts.
+Nearly every home's VM had a Go client. The sites had equal load, the caches and the inline budget were the workload's own (a quarter, all and a tenth of the data), and `voter_bandwidth` was 200 MiB.
+It offered 134 million operations in 95 s, which the limit of the 340 surviving VMs allows in 32 s. 9.5% of those after the warmup failed, there was no violation, and **the run is void.** It cost 437 core-hours, over half of them before the first operation.
+
+The kill was on time: 11 ms late on half of the hosts, and 106 ms on the last. But the cluster had been overloaded for 5 s by then, so the run has no write stall to show.
+
+| State | Offered a second | Completed | Failed | Commits | Warm read p50 / p99, ms | Commit p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Three sites | 405,000 | All | 0 | 30,000 | 11 / 190 | 280 / 560 |
+| | 810,000 | 800,000 | 0 | 57,000 | 19 / 270 | 300 / 690 |
+| | 1,215,000 | 1,203,000 | 0.03% | 87,000 | 30 / 390 | 320 / 1,000 |
+| | 1,620,000 for 10 s | 1,283,000 | 15% | 93,000 | 71 / 3,500 | 540 / 8,100 |
+| The 5 s after the kill | 1,620,000 | 1,478,000 | 13% | 48,000 | 120 / 3,200 | 2,300 / 11,000 |
+| The next 60 s | 1,620,000 | **1,472,000,** 35% of the limit | **9.2%** | **93,000** | 90 / 2,400 | 900 / 9,700 |
+
+Latencies are the medians over the seconds of a step.
+
+| Phase | Half | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Preload of 4 GiB, by generator | 15.1 s | 18.2 s | 20.1 s | Not analyzed |
+| New leader of site 1's stream, after the kill | | | 141 ms | One election |
+| Site 1's eviction is known, by metadata node | 300 ms | 323 ms | 393 ms | Not analyzed; the clocks differ by up to 70 ms |
+| First write that began after the kill, by generator | 0.5 s | 4.6 s | 8.6 s | The mounts' backlog |
+| A read through the Go client at the peak, p50 | 95 ms | 165 ms | 2,800 ms | The slowest tenth had 0.3 vCPUs idle, and the faster half 0.9 |
+| A read through a mount, p50 | 1,450 ms | 1,600 ms | 1,800 ms | A backlog on all: they completed 55% |
+| Audit of 5.1 million keys in two sites | 31 s | 37 s | 54 s | Not analyzed |
+
+| Share of the vCPUs | 1,933 at 405,000/s | The surviving 1,421 at the peak |
+| --- | --- | --- |
+| Nodes and mounts computing | 18% | 28% |
+| Generators | 5% | 9% |
+| Sending | 17% | 25% |
+| Waiting for a disk | 0.2% | 0.3% |
+| Withheld by the hosts | 19% | 14% |
+| Idle | 41% | 23% |
+
+| Mean time of a commit at the median coordinator, ms | 405,000/s | The peak, site down |
+| --- | --- | --- |
+| Its pack, if it has one | 69 | 125 |
+| Waiting for admission | 1 | 417 |
+| Until it is executed | 80 | 152 |
+| Until it is stable | 160 | 218 |
+
+### What stood in the way
+
+No metadata VM was out of processor time. But the hosts withheld 2-3.3 of 5 vCPUs from a few of them for the whole run, and **the cluster ran at the speed of those few:**
+
+1. **One slow relay delayed its whole site.** The log reached site 0's root after 35 ms, both relays after 96-98 and its executors after 95-190. In site 2 those were 10, 20-26 and 33. Every commit waits for a quorum and for every executor.
+2. **That latency capped the rate.** With 370 ms from admission to stability, the coordinators' windows allowed 93,000 commits a second.
+3. **The partitions of the directories [received every verdict](bug-late-executor-subscribes-to-every-verdict.md),** and applied the log 300-600 ms late.
+4. **Lagging executors shed lookups that had not caused the lag,** and routers then failed 170,000 reads a second that another executor could have answered.
+5. **Mounts repeated such reads under the lock of their directory.** They had 42% of the failures.
+6. **Live nodes were evicted 34 times,** some for 0.3 s of silence between two executors.
+
+**Wrong guesses.** I expected more and smaller VMs to lower the latency, because each sends fewer packets. But a client on every VM made the connections sparse again: 2.6 packets for each operation instead of 2.0.
+Each step of the run also took 20-60 s to reach all VMs. And a busy loop does not show which hosts withhold time: it met almost none, while a loop that sleeps and wakes lost up to 2.5 vCPUs.
+So much of that time is probably the delay in waking an idle vCPU. The guests' polling before a halt is off, and was left so.
