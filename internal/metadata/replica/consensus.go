@@ -24,6 +24,7 @@ type consensus struct {
 	controller  controller
 	bootstrap   bootstrap
 	replaced    replacedEntries
+	syncDelays  siteSyncDelays
 	stamps      [streamCount]stamp
 	pacers      [streamCount]streamPacer
 	// succeededAt holds the time of this voter's last campaign against a suspected leader of each stream, or zero.

@@ -89,13 +89,14 @@ func (c *consensus) hasBetterClaim(group int, p *peer) bool {
 		(order < 0 || order > 0 && c.now-c.controller.coveredAt >= timeouts.TransferProbation+c.detector.tolerance) {
 		return order > 0
 	}
-	return c.getPenalty(group, p) < c.getPenalty(group, c.detector.self) &&
-		c.now-p.eligibleAt >= timeouts.TransferProbation
+	order := cmp.Compare(c.getPenalty(group, p), c.getPenalty(group, c.detector.self))
+	return (order < 0 || order == 0 && c.isFasterRoot(group, p)) && c.now-p.eligibleAt >= timeouts.TransferProbation
 }
 
 // manageLeadership makes the groups that this process leads follow the map's
 // voters, and hands each to a voter with a better claim.
 func (c *consensus) manageLeadership() {
+	c.measureSyncDelays()
 	for _, p := range c.detector.peers {
 		if !c.detector.isLive(p) || p.isSuspected || c.getPenalty(controlGroup, p) == penaltyInactive {
 			p.eligibleAt = c.now
