@@ -48,7 +48,7 @@ The shorter interval doubles the files of the packs, so it is not the default.
 
 ### Real processes
 
-108 nodes on one machine with 32 vCPUs, 54 of them with the metadata role, three sites, and the disks in memory. `booking.yaml` had a tenth of its keys, `max_log_rate: 1MiB` and `pack_interval: 32ms`. One relay voter and
+108 nodes on one machine with 32 vCPUs, 54 of them with the metadata role, three sites, and the disks in memory. `booking.yaml` had a tenth of its keys, `max_log_rate: 1MiB` and `pack_interval: 32ms`. One voter and
 two other nodes of each site were stopped for 60% of the time, up to 80 ms at once. `6af3a96` and `159419d` alternated. The latter has all these changes but the handover of a slow root, and a few to other parts. No run had a violation.
 
 | Commit p50 / p99, ms | Before | After |
