@@ -28,8 +28,6 @@ const (
 type catchUp struct {
 	// dueAt is the time from which more old entries may be sent.
 	dueAt time.Duration
-	// sent holds the entries that count against the shared window.
-	sent [transferKindCount]sentRange
 	// appends holds the leader's unsent appends in order of index. Raft's flow control bounds them.
 	appends []*raftpb.Message
 }
@@ -49,37 +47,28 @@ func (t *relayTree) markAwaitedPeers() {
 	}
 }
 
-// isNeededForQuorum reports whether p may be one of the five voters with the most entries of a stream.
-func (t *relayTree) isNeededForQuorum(p *peer, index int) bool {
+// mayStallCommits reports whether commits of a stream can wait for p: as a member of the roster, or as one of the five voters
+// with the most entries. Any other transfer stays paced during a stall, which it may have caused and would prolong.
+func (t *relayTree) mayStallCommits(p *peer, index int) bool {
+	if p.report == nil || t.state.IsActive(p.id) {
+		return true
+	}
 	quorumIndex, hasQuorum := t.consensus.getQuorumIndex(index)
-	return !hasQuorum || p.report == nil || p.report.Groups[index].Last.Index >= quorumIndex
+	return !hasQuorum || p.report.Groups[index].Last.Index >= quorumIndex
 }
 
 // admitEntries reports whether p may now be sent a stream's entries after index
-// after through index through. If so it charges them, and if they are early it requests a tick.
-func (t *relayTree) admitEntries(p *peer, index int, kind transferKind, after, through uint64) bool {
+// after through index through. If so it charges them, and otherwise it requests a tick.
+func (t *relayTree) admitEntries(p *peer, index int, after, through uint64) bool {
 	feed, c := t.log.feeds[index], &p.catchUps[index]
 	horizon := t.log.highest.Add(-catchUpAge)
-	if entry := feed.GetEntry(through); entry == nil || entry.Timestamp >= horizon {
+	if entry := feed.GetEntry(through); entry == nil || entry.Timestamp >= horizon || p.isAwaited ||
+		t.log.knownStable < horizon && t.mayStallCommits(p, index) {
 		return true
 	}
-	// If commits have stalled, they may be waiting for p. Any other transfer stays paced, because it may have caused the stall.
-	owesReceipt := t.state.IsActive(p.id) && p.status.Streams[index].Receipt.Index < through
-	if t.log.knownStable < horizon && (owesReceipt || t.isNeededForQuorum(p, index)) {
-		return true
-	}
-	if t.now < c.dueAt && !p.isAwaited {
+	if t.now < c.dueAt {
 		t.requestTickAt(c.dueAt + catchUpBurst/2)
 		return false
-	}
-	if !owesReceipt {
-		if !t.hasSharedRoom(p, index, kind) {
-			return false
-		}
-		t.recordSentRange(p, index, kind, after, through)
-	}
-	if p.isAwaited {
-		return true
 	}
 	newest := feed.GetLast()
 	growth := feed.GetSize(feed.FindThrough(newest.Timestamp.Add(-time.Second)).Index, newest.Index)
@@ -108,7 +97,7 @@ func (t *relayTree) releaseAppends(p *peer) {
 				continue
 			}
 			if len(entries) > 0 && (t.consensus.spiller.loadEntries(index, entries) < len(entries) ||
-				!t.admitEntries(p, index, byAppend, m.GetIndex(), m.GetIndex()+uint64(len(entries)))) {
+				!t.admitEntries(p, index, m.GetIndex(), m.GetIndex()+uint64(len(entries)))) {
 				break
 			}
 			p.outbox.addAppend(stream.Message{Group: index, Raft: m})

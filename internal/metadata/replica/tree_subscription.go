@@ -214,7 +214,7 @@ func (t *relayTree) cutChunks(p *peer) (chunks []chunk) {
 		for ; s.next <= feed.GetLast().Index && s.hasRoom(feed, window, t.log.pacedRate > 0) &&
 			feed.GetSize(previous.Index, s.next-1) < maxChunkSize; s.next++ {
 			entry := t.consensus.spiller.loadEntry(index, feed.GetEntry(s.next).Raft)
-			if entry == nil || !t.admitEntries(p, index, bySubscription, s.next-1, s.next) {
+			if entry == nil || !t.admitEntries(p, index, s.next-1, s.next) {
 				break
 			}
 			entries = append(entries, entry)

@@ -107,13 +107,3 @@ func (g *Group) StepDownFor(id uint64) {
 	g.election.handover.outgoing = &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(g.config.ID), To: &id, Term: new(g.hardState.Term)}
 	g.StepDown()
 }
-
-// GetMatchIndex returns the last entry that voter has acknowledged to this leader, or zero.
-func (g *Group) GetMatchIndex(voter uint64) (index uint64) {
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == voter {
-			index = progress.Match
-		}
-	})
-	return index
-}
