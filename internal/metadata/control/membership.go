@@ -19,6 +19,9 @@ const (
 	// gatedEvictionLag applies to a gated member, whose lag delays no write. From EvictionLag, and protocol.V6, it
 	// refuses requests itself, and it serves again as soon as it has caught up.
 	gatedEvictionLag = 10 * time.Second
+	// gatedLinkGrace is added to the timeouts of a link between two gated members, for which no write waits. A large
+	// cluster has thousands of those, and the end that goes may be the healthy one. A lasting cut keeps both from truncating their logs.
+	gatedLinkGrace = 1500 * time.Millisecond
 	// An evicted process must stay healthy for a probation before it joins again. The probation
 	// doubles with each eviction in a probationMemory, except a gated member's: its next pause stalls
 	// no write, and its absence overloads the other executors of its partition.
@@ -68,6 +71,16 @@ func (p *Planner) getSilence(a, b cluster.NodeID) (silence time.Duration) {
 		}
 	}
 	return silence
+}
+
+// isLinkSilent reports whether the link between a and b has been silent for timeout, plus gatedLinkGrace if both are gated.
+func (p *Planner) isLinkSilent(state *State, a, b cluster.NodeID, timeout time.Duration) bool {
+	isGated := func(node cluster.NodeID) bool {
+		member := state.GetMember(node)
+		return p.mustBeGated(state, node) && (member == nil || member.IsGated)
+	}
+	silence := p.getSilence(a, b)
+	return silence >= timeout+gatedLinkGrace || silence >= timeout && (!isGated(a) || !isGated(b))
 }
 
 // hearsQuorum reports whether a quorum of the voters is less than timeout silent
@@ -185,21 +198,20 @@ func (p *Planner) findDisconnected(state *State) cluster.NodeID {
 	var candidates []cluster.NodeID
 	doubtfulCounts, absences := make(map[cluster.NodeID]int), make(map[cluster.NodeID]int)
 	for _, node := range active {
-		longest := time.Duration(0)
+		isDisconnected := false
 		for _, other := range active {
-			silence := p.getSilence(node, other)
-			longest = max(longest, silence)
-			if silence >= timeouts.Suspicion {
+			if p.getSilence(node, other) >= timeouts.Suspicion {
 				doubtfulCounts[node]++
+				isDisconnected = isDisconnected || p.isLinkSilent(state, node, other, p.getEvictionTimeout())
 			}
 		}
 		// Nobody reports on a node if every member is dead, as after a power loss.
 		unheard := p.now - max(p.Observe(node).HeardAt, p.startedAt)
 		if unheard >= p.getEvictionTimeout() {
-			longest = unheard
+			isDisconnected = true
 			doubtfulCounts[node]++
 		}
-		if longest >= p.getEvictionTimeout() {
+		if isDisconnected {
 			candidates = append(candidates, node)
 			// If most members are dead, the living ones have the most doubtful links.
 			if !p.isHeardByQuorum(state, node) || p.isIsolated(node) {
@@ -250,7 +262,7 @@ func (p *Planner) isFit(state *State, node cluster.NodeID, maxLag time.Duration)
 
 // isCutFromMember reports whether a link between node and a member has been silent for timeout.
 func (p *Planner) isCutFromMember(state *State, node cluster.NodeID, timeout time.Duration) bool {
-	return slices.ContainsFunc(getActiveNodes(state), func(member cluster.NodeID) bool { return p.getSilence(node, member) >= timeout })
+	return slices.ContainsFunc(getActiveNodes(state), func(member cluster.NodeID) bool { return p.isLinkSilent(state, node, member, timeout) })
 }
 
 // hasUnservedPartition reports whether node has an executor of a partition that no member has.
