@@ -40,7 +40,7 @@ func (t *relayTree) markAwaitedPeers() {
 	// An executor that had stored the whole log is ready at once, but serves only when its process has that log.
 	executed := t.detector.findExecutedSlots(func(p *peer) bool { return t.getSite(p.id) == site && !p.report.Health.IsLagUnknown })
 	for _, p := range t.detector.peers {
-		p.isAwaited = p.report != nil && slices.ContainsFunc(p.report.Health.Executors, func(health control.ExecutorHealth) bool {
+		p.isAwaited = p.report != nil && t.getSite(p.id) == site && slices.ContainsFunc(p.report.Health.Executors, func(health control.ExecutorHealth) bool {
 			isBehind := !health.IsReady || p.report.Health.IsLagUnknown
 			return isBehind && (p.isAwaited || !executed.Covers(health.GetPartition().GetSlots()))
 		})
