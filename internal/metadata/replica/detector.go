@@ -70,8 +70,6 @@ type peer struct {
 	subscribers [streamCount]subscriber
 	catchUps    [streamCount]catchUp
 	outbox      outbox
-	// isAwaited says that the peer catches up a partition that had no ready executor in this site, so its catchUps are not paced.
-	isAwaited bool
 	// relayedAt holds the last time at which the peer's RelayedIndex changed.
 	relayedAt [streamCount]time.Duration
 	// holdsUntil is the time until which the peer, as a gate, may await this process's receipts.

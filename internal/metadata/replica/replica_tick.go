@@ -172,7 +172,7 @@ func (r *Replica) runHeartbeat() *report {
 	r.tree.moveCount = 0
 	r.tree.chooseParent()
 	r.tree.manageSubscriptions()
-	r.tree.markAwaitedPeers()
+	r.tree.trackSiteRecovery()
 	r.tree.dropProtectedEntries()
 	r.coordinator.fullSlots.Store(&fullSlots{r.detector.findFullSlots(diskio.Full), r.detector.findFullSlots(diskio.Exhausted)})
 	r.partitions.managePartitions(r.coordinator.awaitsOutcome)

@@ -43,6 +43,8 @@ type relayTree struct {
 	streams      [streamCount]streamState
 	round        round
 	verdictRelay verdictRelay
+	// isSiteRecovering holds from when a partition has no ready executor in this site until all of the site's are ready.
+	isSiteRecovering bool
 }
 
 // isFedByTree reports whether a stream comes from the parent or the sibling.

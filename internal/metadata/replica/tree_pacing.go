@@ -32,19 +32,25 @@ type catchUp struct {
 	appends []*raftpb.Message
 }
 
-// markAwaitedPeers sets isAwaited at each heartbeat. The stable timestamp advances without the processes that do not
-// vote, so it does not show that this site's requests wait for an executor, as they do after a crash of all its nodes.
-// The mark lasts until the peer is ready, or the first executor to catch up would get the lookups of all.
-func (t *relayTree) markAwaitedPeers() {
-	site := t.getSite(t.config.Self)
+// trackSiteRecovery sets isSiteRecovering at each heartbeat. The stable timestamp advances without the processes that do
+// not vote, so it does not show that this site's requests wait for an executor, as they do after a crash of all its nodes.
+// The recovery lasts until all have caught up, or the first of a partition would get the lookups of all.
+func (t *relayTree) trackSiteRecovery() {
 	// An executor that had stored the whole log is ready at once, but serves only when its process has that log.
-	executed := t.detector.findExecutedSlots(func(p *peer) bool { return t.getSite(p.id) == site && !p.report.Health.IsLagUnknown })
-	for _, p := range t.detector.peers {
-		p.isAwaited = p.report != nil && t.getSite(p.id) == site && slices.ContainsFunc(p.report.Health.Executors, func(health control.ExecutorHealth) bool {
-			isBehind := !health.IsReady || p.report.Health.IsLagUnknown
-			return isBehind && (p.isAwaited || !executed.Covers(health.GetPartition().GetSlots()))
-		})
+	executed := t.detector.findExecutedSlots(func(p *peer) bool { return t.isInSite(p) && !p.report.Health.IsLagUnknown })
+	t.isSiteRecovering = t.isSiteRecovering && slices.ContainsFunc(t.detector.peers, t.isRecovering)
+	for index := range t.state.Partitions {
+		t.isSiteRecovering = t.isSiteRecovering || !executed.Covers(t.state.GetPartition(index).GetSlots())
 	}
+}
+
+func (t *relayTree) isInSite(p *peer) bool { return t.getSite(p.id) == t.getSite(t.config.Self) }
+
+// isRecovering reports whether p is a process of this site with an executor that does not serve yet.
+func (t *relayTree) isRecovering(p *peer) bool {
+	return t.isInSite(p) && t.detector.isLive(p) && slices.ContainsFunc(p.report.Health.Executors, func(health control.ExecutorHealth) bool {
+		return !health.IsReady || p.report.Health.IsLagUnknown
+	})
 }
 
 // mayStallCommits reports whether commits of a stream can wait for p: as a member of the roster, or as one of the five voters
@@ -62,7 +68,7 @@ func (t *relayTree) mayStallCommits(p *peer, index int) bool {
 func (t *relayTree) admitEntries(p *peer, index int, after, through uint64) bool {
 	feed, c := t.log.feeds[index], &p.catchUps[index]
 	horizon := t.log.highest.Add(-catchUpAge)
-	if entry := feed.GetEntry(through); entry == nil || entry.Timestamp >= horizon || p.isAwaited ||
+	if entry := feed.GetEntry(through); entry == nil || entry.Timestamp >= horizon || t.isSiteRecovering && t.isRecovering(p) ||
 		t.log.knownStable < horizon && t.mayStallCommits(p, index) {
 		return true
 	}
