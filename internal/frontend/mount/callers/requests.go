@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -51,7 +52,7 @@ type ProcessActivity struct {
 }
 
 // IsIdle reports whether the thread's process has used no CPU since the previous
-// call and is not stopped. A process that /proc does not show is idle.
+// call, and is neither stopped nor waiting for a CPU. A process that /proc does not show is idle.
 func (a *ProcessActivity) IsIdle(threadID uint32) bool {
 	state, tickCount := ReadActivity(ReadStatus(threadID).GetText("Tgid"))
 	if state == "" {
@@ -59,7 +60,16 @@ func (a *ProcessActivity) IsIdle(threadID uint32) bool {
 	}
 	previous := *a
 	*a = ProcessActivity{tickCount: tickCount, isKnown: true}
-	return state != "T" && (!previous.isKnown || previous.tickCount == tickCount)
+	return state != "T" && (!previous.isKnown || previous.tickCount == tickCount) && !hasRunnableThread(threadID)
+}
+
+// hasRunnableThread inspects all threads of the thread's process.
+func hasRunnableThread(threadID uint32) bool {
+	threadIDs, _ := listNumbers(threadID, "task")
+	return slices.ContainsFunc(threadIDs, func(otherID int32) bool {
+		state, _ := ReadActivity(fmt.Sprintf("%d/task/%d", threadID, otherID))
+		return state == "R"
+	})
 }
 
 // Request is a message of the kernel. GetContext must be called before blocking.
