@@ -91,7 +91,8 @@ func (x *execution) allocateTask() *task {
 		return new(task)
 	}
 	t := x.freeTasks[count-1]
-	x.freeTasks = x.freeTasks[:count-1]
+	// A large task never returns to this slot, which would keep it and its whole batch in memory.
+	x.freeTasks = slices.Delete(x.freeTasks, count-1, count)
 	return t
 }
 
