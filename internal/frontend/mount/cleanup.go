@@ -10,7 +10,11 @@ import (
 )
 
 // cleanupSchedule has clock times. It passes to a successor, so that frequent handovers postpone nothing.
-type cleanupSchedule struct{ nextCheckAt, nextRenewalAt time.Duration }
+type cleanupSchedule struct {
+	nextCheckAt, nextRenewalAt time.Duration
+	// isMoveCleanupDue makes the next check look for orphaned move records. It does not pass to a successor.
+	isMoveCleanupDue bool
+}
 
 func (fs *fileSystem) runCleanup() {
 	for clock.Sleep(fs.volume.Store.Context, fs.cleanup.nextCheckAt-clock.Now()) == nil {
@@ -30,10 +34,16 @@ func (fs *fileSystem) cleanUp() {
 	if clock.Now() >= fs.cleanup.nextRenewalAt {
 		v.Store.RunInBackground("renew unlinked files", v.Removed.RenewUnlinkedFiles)
 		if !fs.isReadOnly {
-			v.Store.RunInBackground("delete the move records of removed directories", v.Store.DeleteOrphanedDirectoryMoves)
+			fs.cleanup.isMoveCleanupDue = true
 			v.Store.RunInBackground("delete the markers above lock tables", func(w waiter) error { return v.Store.Locks.DeleteMarkers(w) })
 		}
 		fs.cleanup.nextRenewalAt = clock.Now() + backend.RenewalInterval
+	}
+	if fs.cleanup.isMoveCleanupDue {
+		v.Store.RunInBackground("delete the move records of removed directories", func(w waiter) (err error) {
+			fs.cleanup.isMoveCleanupDue, err = v.Store.DeleteOrphanedDirectoryMoves(w)
+			return err
+		})
 	}
 	fs.cleanup.nextCheckAt = clock.Now() + backend.OpenFileCheckInterval
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
@@ -49,43 +50,72 @@ func (s *Store) Resolve(w waiter, at *fstree.Address, fetch fstree.FetchFunction
 	}
 }
 
-// DeleteOrphanedDirectoryMoves deletes the records of directories that were removed through
-// another interface. It checks one page from a random position, which bounds its cost.
-func (s *Store) DeleteOrphanedDirectoryMoves(w waiter) error {
-	const pageLimit = 128
-	page, err := s.Client.List(w.GetContext(), clientcore.ListRequest{
-		Prefix:    clientwire.DirectoryMovePrefix + s.AccessPrefix,
-		After:     clientwire.GetFileIDKey(clientwire.DirectoryMovePrefix, s.AccessPrefix, rand.Uint64()),
-		Delimiter: "/", Limit: pageLimit,
-	})
-	for index := 0; err == nil && index < len(page.Entries); index++ {
-		if key := page.Entries[index].Key; !fstree.IsDirectoryKey(key) {
-			err = s.deleteMoveIfOrphaned(w, key)
+// DeleteOrphanedDirectoryMoves deletes the records of directories that were removed through a view or another
+// interface. It checks one page from a random position, which bounds its cost. It reports whether
+// another call is worthwhile, because a quarter of that page or more were orphans.
+func (s *Store) DeleteOrphanedDirectoryMoves(w waiter) (hasMore bool, _ error) {
+	keys, err := s.sampleDirectoryMoves(w)
+	if err != nil {
+		return false, err
+	}
+	var transaction clientcore.Transaction
+	for _, key := range keys {
+		version, err := s.findOrphanedMove(w, key)
+		if err != nil {
+			return false, err
+		}
+		if version != 0 {
+			transaction.Conditions = append(transaction.Conditions, clientcore.IfVersion(key, version))
+			transaction.Mutations = append(transaction.Mutations, clientcore.Delete(key))
 		}
 	}
-	return err
+	if len(transaction.Mutations) == 0 {
+		return false, nil
+	}
+	_, err = s.Client.Commit(w.GetContext(), transaction)
+	if errors.Is(err, clientcore.ErrConflict) {
+		// Another mount has deleted one of the records.
+		return true, nil
+	}
+	return err == nil && 4*len(transaction.Mutations) >= len(keys), err
 }
 
-func (s *Store) deleteMoveIfOrphaned(w waiter, key string) error {
+// sampleDirectoryMoves returns the keys of the move records that follow a random position, and then of the first ones.
+func (s *Store) sampleDirectoryMoves(w waiter) (keys []string, _ error) {
+	const sampleLength = 128
+	request := clientcore.ListRequest{Prefix: clientwire.DirectoryMovePrefix + s.AccessPrefix, Delimiter: "/"}
+	for _, after := range []string{clientwire.GetFileIDKey(clientwire.DirectoryMovePrefix, s.AccessPrefix, rand.Uint64()), ""} {
+		request.After, request.Limit = after, sampleLength-len(keys)
+		page, err := s.Client.List(w.GetContext(), request)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range page.Entries {
+			if !fstree.IsDirectoryKey(entry.Key) && !slices.Contains(keys, entry.Key) {
+				keys = append(keys, entry.Key)
+			}
+		}
+		if len(keys) >= sampleLength {
+			break
+		}
+	}
+	return keys, nil
+}
+
+// findOrphanedMove returns the version of the move record at key if its directory is gone, and otherwise zero.
+func (s *Store) findOrphanedMove(w waiter, key string) (clientcore.Version, error) {
 	record, err := s.FetchForReading(w, key)
 	if err != nil || !record.Exists() {
-		return err
+		return 0, err
 	}
 	var target fstree.Address
 	err = codec.Decode(record.Data, &target)
 	if err != nil {
-		return fmt.Errorf("decode move record %q: %w", key, err)
+		return 0, fmt.Errorf("decode move record %q: %w", key, err)
 	}
 	directory, err := s.Resolve(w, &target, s.Fetch)
 	if err != nil || directory.Exists() {
-		return err
+		return 0, err
 	}
-	_, err = s.Client.Commit(w.GetContext(), clientcore.Transaction{
-		Conditions: []clientcore.Condition{clientcore.IfVersion(key, record.Version)},
-		Mutations:  []clientcore.Mutation{clientcore.Delete(key)},
-	})
-	if errors.Is(err, clientcore.ErrConflict) {
-		return nil
-	}
-	return err
+	return record.Version, nil
 }
