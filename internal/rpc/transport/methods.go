@@ -46,6 +46,7 @@ const (
 	MethodMaintenanceStep         Method = 55 // stepRequest and stepReply, as JSON.
 	MethodMaintenanceDeliver      Method = 56 // A delivery, with an empty reply.
 	MethodMaintenanceListRetained Method = 57 // retainedRequest, retainedReply
+	MethodMaintenanceDestageKey   Method = 58 // destageKeyRequest, destageKeyReply
 	MethodStorageCheck            Method = 60
 )
 

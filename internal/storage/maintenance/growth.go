@@ -78,16 +78,38 @@ func (s *Service) DestageKey(ctx context.Context, key string) error {
 	return s.destageKey(ctx, key, 1)
 }
 
-// destageKey coalesces concurrent calls. Their work outlives a cancelled caller.
+// destageKey has the owner of key do the work, or does it here if the owner cannot.
+// It coalesces concurrent calls. Their work outlives a cancelled caller.
 func (s *Service) destageKey(ctx context.Context, key string, minInlineSize int64) error {
-	for {
-		results := s.startKeyTask(&s.destageFlights, key, func() (any, error) {
+	err := awaitDestage(ctx, minInlineSize, func() <-chan singleflight.Result {
+		return s.forwardFlights.DoChan(key, func() (any, error) {
+			if isDone, err := s.destageAtOwner(s.lifetime, key, minInlineSize); isDone {
+				return minInlineSize, err
+			}
+			return minInlineSize, s.destageLocally(s.lifetime, key, minInlineSize)
+		})
+	})
+	if err != nil {
+		return fmt.Errorf("destage key %q: %w", key, err)
+	}
+	return nil
+}
+
+func (s *Service) destageLocally(ctx context.Context, key string, minInlineSize int64) error {
+	return awaitDestage(ctx, minInlineSize, func() <-chan singleflight.Result {
+		return s.startKeyTask(&s.destageFlights, key, func() (any, error) {
 			return minInlineSize, s.rewriteKey(s.lifetime, key, minInlineSize)
 		})
+	})
+}
+
+// awaitDestage joins flights, whose value is their minInlineSize, until one fails or has covered minInlineSize.
+func awaitDestage(ctx context.Context, minInlineSize int64, joinFlight func() <-chan singleflight.Result) error {
+	for {
 		select {
-		case result := <-results:
+		case result := <-joinFlight():
 			if result.Err != nil {
-				return fmt.Errorf("destage key %q: %w", key, result.Err)
+				return result.Err
 			}
 			// A shared call with a higher threshold may have done nothing.
 			if threshold, _ := result.Val.(int64); threshold <= minInlineSize {

@@ -97,8 +97,9 @@ type Service struct {
 	config Config
 	growth growthTracker
 	// The flights coalesce the rewrites of one key, and keySlots bounds them.
-	destageFlights, defragmentFlights singleflight.Group
-	keySlots                          chan struct{}
+	// Requests of other nodes never join forwardFlights, so two nodes cannot wait for each other.
+	forwardFlights, destageFlights, defragmentFlights singleflight.Group
+	keySlots                                          chan struct{}
 	// stripeSlot admits one stripe at a time, whose shards take up to 168 MiB.
 	stripeSlot chan struct{}
 	// collectMutex admits one collection at a time.
@@ -126,6 +127,7 @@ func Start(config Config) *Service {
 	config.Network.Handle(transport.MethodMaintenanceStep, transport.AccessNode, s.handleStep)
 	config.Network.Handle(transport.MethodMaintenanceDeliver, transport.AccessNode, s.handleDelivery)
 	config.Network.Handle(transport.MethodMaintenanceListRetained, transport.AccessNode, s.handleListRetained)
+	config.Network.Handle(transport.MethodMaintenanceDestageKey, transport.AccessNode, s.handleDestageKey)
 	if !config.Tuning.DisableDestage {
 		s.background.Go(func() { s.runDestagers(s.lifetime) })
 	}
