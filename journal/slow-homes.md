@@ -14,7 +14,7 @@ A node with a saturated link replies all the time, and was never suspected.
 | Compare the latencies of requests | Not built. They include waits for executors, disks and commits, which another home would have too, and it costs each request a clock reading |
 | A fixed limit on the probe | Not built. Under a common overload every home would exceed it |
 | Nodes report their own scheduling delay | Not built. It misses a saturated link |
-| **Compare a moving average of the probes with four times the site's median, and at least 40 ms** | Chosen. At most half of the nodes can be slow |
+| **Compare a moving average of the probes with four times the site's median, and at least 40 ms** | Chosen. At most half of the nodes can be slow. Over slow links the factor is now [two](shed-lookups.md#congested-homes) |
 
 A sample counts as at most three times the threshold and has a weight of a quarter, so it takes two late probes. A late one is repeated after 100 ms.
 A slow home gets one probe a second from each client, and returns after about four prompt ones. Its keys go to the next home meanwhile, whose cache is cold for them.
