@@ -56,6 +56,9 @@ two other nodes of each site were stopped for 60% of the time, up to 80 ms at on
 | 20,000 operations/s | 111 / 216, 105 / 219, 102 / 196 | 100 / 166, 99 / 172, 100 / 175 |
 | 40,000, where the host withheld between 1 and 268 CPU seconds of a run | 175 / 312 (void), 392 / 1,404 (void), 118 / 210 | 118 / 196, 177 / 489 (void), 107 / 172 |
 
+On separate machines, with a site down, six executors a site and 12,000-13,000 commits a second, `pack`, `execution` and `stability` took 46, 54 and 18 ms before, and 42, 47 and 17 after, with `pack_interval: 12ms`.
+That is one run each, on different layouts, and the later hosts withheld less, so it shows no more than that nothing got worse.
+
 ## What stands in the way
 
 In the model's 123 ms, the WAN takes 60 in two round trips, the cache lease 21, the pack's interval and the grid 9, and the hops, syncs and send queues inside the sites the rest.
