@@ -10,7 +10,7 @@ The same run now ends at 386 MiB, which is the collector's goal.
 
 **Rejected.** A sweep of idle connections would leave the buffers of all clients that read within its period.
 
-**Cost.** Two pool operations for each write above 2 KiB, and for each wait of a connection that has once read more than that. It was not timed.
+**Cost.** Two pool operations for each write above 2 KiB, and for each wait of a connection that has once read more than that. In three alternating runs of `BenchmarkEcho` on a shared machine the ranges overlapped: 2.9 to 3.4 µs against 2.8 to 3.2 for 1 KiB with 256 in flight, and 7.1 to 7.2 ms against 7.0 to 7.6 for 4 MiB.
 
 **Remains.** `crypto/tls` keeps a buffer of 16 KiB or more for a connection that has received a full record. Outside Linux a client keeps its input buffer.
 
