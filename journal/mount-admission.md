@@ -76,3 +76,21 @@ I had expected the requests of a slow site to be the main cost. They were about 
 
 - **Processor time.** At 30/150 a mount takes 370-560 µs for an operation and its caller 200-290, so 3,100/s need two to three vCPUs.
 - **Short commits beside slow reads.** The validity has then ended when it arrives, and a get takes four round trips. Each call must see every earlier commit, and only a wait of the writers can replace its request.
+
+## Nine nodes at 44,000 operations/s
+
+This target is **missed,** and the changes above do not raise the highest rate inside the SLO. The command is `tierstore bench workloads/booking.yaml --interface mount --rate RATE --warmup 6s --duration 22s --seed SEED`, with the seeds 100 to 102, on 32 vCPUs
+with Linux 6.18. The first two rows alternated, and had 1.5 s of `perf` inside the fault's window. So did the last two, without `perf` and with `GODEBUG=gctrace=1`. No run had a violation.
+
+| Commit | Offered | Inside the SLO | Warm read p99, ms | After the loss, a second | CPU seconds that the host withheld | Mounts, generator, nodes after the loss, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| `f32e22b` | 36,000 | None | 224, 5.6, 5.0 | All | 49, 2, 6 | 287-308, 181-187, 153-177 |
+| `170bd45`, with admission | 36,000 | None; the first is void | 640, 6.4, 4.5 | All | 74, 9, 1 | 294-315, 183-186, 158-173 |
+| `df187a6` | 33,000 | The third | 235, 5.3, 3.7 | All | 16, 9, 2 | 295-314, 191-195, 159-170 |
+| | 44,000 | None; the second is void | 295, 406, 174 | All | 12, 9, 2 | 288-295, 172-177, 135-143 |
+
+1. **The machine is full.** At 44,000/s an operation takes 600-615 µs, which is 27 cores with six nodes, and 310 µs of it are the kernel's time in mounts and callers. Waking the caller is 37-39% of a mount. Lookups are 17-19%, replies from nodes 9-10%,
+   reading the device 9-10%, and allocation 3%. With handlers that cost nothing, the 22 cores at which [the SLO ends](mount-latency.md#the-slowest-1) would carry about 45,000/s.
+2. **The ten seconds before the loss are the worse part,** with nine nodes, three mounts and cold caches. At 44,000/s every run began with a backlog, which lasted 4 to 14 s. At 33,000/s most seconds had a p99 of 3-10 ms before the loss, and of 2-4 ms after it.
+3. **A mount's collection takes 50-120 ms,** and up to 300 at 44,000/s. All three mounts collect in the same second, and at 33,000/s each run had a peak of 7 to 62 ms within a second of that.
+   Forced collections raised the p99 of one mount on six vCPUs from 2.9 ms to 4.2-214. Fewer processors did not help (6.6-22 ms with three or four, and 4.2 with 18), nor did a reader that yields after eight requests in a row (21-32). Those are single runs on a busy machine.
