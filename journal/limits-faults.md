@@ -79,6 +79,9 @@ The lost site had 2,000 pages, so one read of each in each surviving site would 
 
 27 nodes under 600 operations/s from the Go client of df01aae were stopped and restarted in turn, in 60 s, and finalized. No call failed and no node was evicted. Commits had a p99 of 117 ms, and of 191 ms in the worst second.
 
+With 54 nodes, no injected delay and 100 operations/s, the load ended after 34 nodes, all voters among them, so that upgrade was not finalized. None of 20,000 operations failed.
+The four cores were saturated: commits had a p99 of 1.6 s, and there were 34 evictions for silence or lag.
+
 ## The independent history checker
 
 27 nodes with the first two fixes, 45 s each, through the mount, the Go client and S3. The longest stall excludes the times without a majority.
