@@ -5,6 +5,7 @@
 - **Fix.** They act on the committed version, and the rewrite follows as it does after a call on another mount. A new file has no such version, so its name or attributes change in memory and commit with it.
 - **Cost.** Until the first commit of a new file, another process's change of its name or attributes is as durable as the file.
 - **Test.** `TestCallsOfOtherProcessCommitNoPartOfRewrite`, `TestLockOfOtherProcessCommitsNoPartOfRewrite`.
-- **Second fix.** A rename with `RENAME_NOREPLACE` needs a commit to decide that the name is free. It now commits the new file empty, as `O_EXCL` does, and the writer's buffer becomes a rewrite of that.
-  The test is `TestExclusiveRenameOfNewFileCommitsNoPartOfIt`.
-- **Remains.** A rename of a new file over another takes what has been written (`TestRenameOfNewFileOverAnotherCommitsNoPartOfIt`). An empty file in place of the replaced one would be worse when the writer has finished and only not closed. Waiting for the writer cannot help, because the rename holds the inode's lock, which an extending write needs.
+- **Remains.** A rename of a new file over another, or with `RENAME_NOREPLACE`, needs a commit and takes what has been written. Waiting for the writer cannot help, because the rename holds the inode's lock, which an extending write needs.
+
+**A fix that was undone.** 0f5af82 let another process's exclusive rename commit a new file empty, so that its content appeared only at the close. A model acting as tester showed that the close then overwrote an acknowledged append of another site,
+and that a rename that was killed during a stall dropped the whole file. The published part is the lesser bug.

@@ -16,14 +16,14 @@ import (
 
 // commitOpenFiles commits what a rename of source must carry along. It returns
 // clientcore.ErrConflict if that made source outdated.
-func (v *Volume) commitOpenFiles(r *request, source, target *fstree.Entry) error {
+func (v *Volume) commitOpenFiles(r *request, source *fstree.Entry) error {
 	files := v.FindUncommittedFiles(source.GetAddress())
 	v.mutex.Lock()
 	files = append(files, v.files[source.FileID]...)
 	v.mutex.Unlock()
 	files = slices.DeleteFunc(files, func(open *File) bool { return !open.isDirty.Load() })
 	for _, open := range files {
-		if err := open.commitForRename(r, source, target); err != nil {
+		if err := open.commitForRename(r, source); err != nil {
 			return err
 		}
 	}
@@ -34,43 +34,17 @@ func (v *Volume) commitOpenFiles(r *request, source, target *fstree.Entry) error
 }
 
 // commitForRename leaves out another process's rewrite, which follows the rename as it does that of another
-// mount. A new file that replaces target is the exception, because that would be empty until the writer's close.
-func (f *File) commitForRename(r *request, source, target *fstree.Entry) error {
+// mount, unless source has no committed version to rename.
+func (f *File) commitForRename(r *request, source *fstree.Entry) error {
 	f, err := f.lock(r)
 	if err != nil {
 		return err
 	}
 	defer f.mutex.Unlock()
-	switch {
-	case source.Version == 0 && target.FileID != 0 || !f.isRewrittenByOther(r.Pid):
-		return f.commitOrKeep(r)
-	case source.Version == 0:
-		return f.commitEmptyFile(r)
+	if source.Version != 0 && f.isRewrittenByOther(r.Pid) {
+		return nil
 	}
-	return nil
-}
-
-// commitEmptyFile gives a new file a committed version without content, which its write buffer then rewrites. It requires f.mutex.
-func (f *File) commitEmptyFile(r *request) error {
-	d := f.WriteBuffer
-	if known := f.getPublishedEntry(); known.Version == 0 {
-		put := clientcore.Put(known.Key, clientcore.Value{}).WithFileID(known.FileID).
-			WithAttributes(d.GetInfo(known.Info).Attributes, clientcore.SetAccessTime|clientcore.SetModifyTime)
-		err := f.createName(r, &known, func(conditions []clientcore.Condition) error {
-			_, err := f.volume.Store.CommitForCaller(r, clientcore.Transaction{Conditions: conditions, Mutations: []clientcore.Mutation{put}})
-			return err
-		})
-		if err == nil {
-			err = f.adoptExisting(r)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if created := f.GetPublishedInfo(); d.IsReplacement() && d.Rewrite.Base.Version == 0 && created.Version != 0 && created.Size == 0 {
-		d.Rewrite.Base = created
-	}
-	return nil
+	return f.commitOrKeep(r)
 }
 
 // renameUncommitted changes the name that a new file will get at the close of its writer, if that is another process.
@@ -105,7 +79,7 @@ func (v *Volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Cont
 	if isDone, err := v.renameUncommitted(r, source, target); isDone || err != nil {
 		return err
 	}
-	if err := v.commitOpenFiles(r, source, target); err != nil {
+	if err := v.commitOpenFiles(r, source); err != nil {
 		return err
 	}
 	if source.Version == 0 {

@@ -66,23 +66,18 @@ func submitWriteBuffer(w waiter, f *File, isOwner bool) error {
 
 // submitCreation creates the file. After clientcore.ErrConflict the caller must submit the write buffer again.
 func (s *submission) submitCreation() error {
-	return s.file.createName(s.waiter, &s.known, func(conditions []clientcore.Condition) error { return s.submit(&s.known.Info, conditions...) })
-}
-
-// createName calls submit with the conditions for the creation of known, which describes f. After
-// clientcore.ErrConflict, f has followed its directory or joined the file of another creator.
-func (f *File) createName(w waiter, known *fstree.Entry, submit func([]clientcore.Condition) error) error {
-	err := submit(append(backend.RequireFreeName(known.GetAddress()), clientcore.IfAbsent(known.Key)))
+	conditions := append(backend.RequireFreeName(s.known.GetAddress()), clientcore.IfAbsent(s.known.Key))
+	err := s.submit(&s.known.Info, conditions...)
 	if !errors.Is(err, clientcore.ErrConflict) {
 		return err
 	}
 	switch backend.GetConflictKey(err) {
-	case known.Key + "/":
+	case s.known.Key + "/":
 		return unix.EISDIR
-	case known.Key:
-		err = f.adoptExisting(w)
+	case s.known.Key:
+		err = s.file.adoptExisting(s.waiter)
 	default:
-		_, err = f.followParent(w)
+		_, err = s.file.followParent(s.waiter)
 	}
 	return cmp.Or(err, clientcore.ErrConflict)
 }
