@@ -30,15 +30,10 @@ func (r *request) runAdmitted(startTime time.Time, serve func() error) error {
 }
 
 func (r *request) runInRequestSlot(serve func() error) error {
-	r.stalls.acquiringCounts[resourceRequestSlot].Add(1)
-	err := r.requests.Acquire(r.Context(), 1, maxQueueWait)
-	r.stalls.acquiringCounts[resourceRequestSlot].Add(-1)
-	if err != nil {
+	if r.requests.Acquire(r.Context(), 1, maxQueueWait) != nil {
 		limit, _ := r.requests.GetUsage()
 		return newError(codeSlowDown, "requests in progress reached their limit, now %d and at most max_requests", limit)
 	}
 	defer r.requests.Release(1)
-	r.stalls.addRequest(r)
-	defer r.stalls.removeRequest(r)
 	return serve()
 }

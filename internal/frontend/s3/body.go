@@ -21,7 +21,6 @@ import (
 // body is a decoded request body. Read returns io.EOF only after the length,
 // signatures and digests have all matched.
 type body struct {
-	request    *request
 	source     io.Reader
 	chunks     *chunkedReader
 	controller *http.ResponseController
@@ -41,7 +40,7 @@ type body struct {
 // openBody prepares to verify the body. If checksumDescribesBody, it computes the
 // checksum that the request declares, or else that of defaultAlgorithmName.
 func (r *request) openBody(checksumDescribesBody bool, defaultAlgorithmName string) (*body, error) {
-	b := &body{request: r, source: r.Body, controller: http.NewResponseController(r.writer), expectedSize: r.ContentLength, md5Hash: md5.New()}
+	b := &body{source: r.Body, controller: http.NewResponseController(r.writer), expectedSize: r.ContentLength, md5Hash: md5.New()}
 	b.timeout = r.bodyTimeout
 	if err := b.prepareDecoding(r.Header, r.signature); err != nil {
 		return nil, err
@@ -130,9 +129,7 @@ func (b *body) Read(buffer []byte) (int, error) {
 	deadline := time.Now().Add(b.timeout)
 	// This fails only on a closed connection, which the read reports.
 	_ = b.controller.SetReadDeadline(deadline)
-	b.request.startClientWait()
 	count, err := b.source.Read(buffer)
-	b.request.endClientWait()
 	b.size += int64(count)
 	_, _ = b.hashesWriter.Write(buffer[:count]) // Hashes never fail.
 	_, isAPIError := errors.AsType[*apiError](err)

@@ -194,7 +194,7 @@ func (o *objectResponse) Write(data []byte) (int, error) {
 	} else {
 		o.extendWriteDeadline()
 	}
-	return o.writeBody(data)
+	return o.writer.Write(data)
 }
 
 // streamRange writes a range of the version in stored.

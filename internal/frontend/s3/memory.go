@@ -28,8 +28,6 @@ func (r *request) reserveBuffer(size int64) error {
 	if size == 0 {
 		return nil
 	}
-	r.stalls.acquiringCounts[resourceBuffer].Add(1)
-	defer r.stalls.acquiringCounts[resourceBuffer].Add(-1)
 	err := r.bufferMemory.Acquire(r.Context(), size, maxQueueWait)
 	if err == nil {
 		r.bufferedSize += size
@@ -48,8 +46,6 @@ func (r *request) setBufferedSize(size int64) {
 // acquireTransferSlot admits a streamed body that holds cost bytes. The caller must
 // call release unless err is set.
 func (r *request) acquireTransferSlot(cost int64) (release func(), err error) {
-	r.stalls.acquiringCounts[resourceTransfer].Add(1)
-	defer r.stalls.acquiringCounts[resourceTransfer].Add(-1)
 	deadline := time.Now().Add(transferQueueTimeout)
 	select {
 	case r.transferSlots <- struct{}{}:
@@ -60,9 +56,7 @@ func (r *request) acquireTransferSlot(cost int64) (release func(), err error) {
 		<-r.transferSlots
 		return nil, err
 	}
-	r.hasTransferSlot = true
 	return func() {
-		r.hasTransferSlot = false
 		r.transferMemory.Release(cost)
 		<-r.transferSlots
 	}, nil

@@ -40,9 +40,7 @@ type request struct {
 	// bodyDigest identifies an XML body.
 	bodyDigest []byte
 	// bufferedSize is the request's share of bufferMemory.
-	bufferedSize    int64
-	hasTransferSlot bool
-	clientWait
+	bufferedSize int64
 	// encodingErr is set if the response has a key that it cannot carry.
 	encodingErr error
 	// excludedAge is subtracted from the result of getAge.
@@ -160,7 +158,7 @@ func (r *request) writeXML(status int, name xml.Name, document any) error {
 	r.writer.Header().Set("Content-Type", "application/xml")
 	r.writer.Header().Set("Content-Length", strconv.Itoa(body.Len()))
 	r.writeHeader(status)
-	_, err := r.writeBody(body.Bytes())
+	_, err := r.writer.Write(body.Bytes())
 	return err
 }
 

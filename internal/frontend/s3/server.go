@@ -65,7 +65,6 @@ type Server struct {
 	transferSlots chan struct{}
 	// bufferMemory and transferMemory count the bytes of requests without and with a transfer slot.
 	bufferMemory, transferMemory *admission.Semaphore
-	stalls                       stalledClients
 	requestSeconds               *prometheus.HistogramVec
 	hotspots                     atomic.Pointer[hotspot.Tracker]
 	httpServer                   *http.Server
@@ -102,7 +101,6 @@ func Start(store *clientcore.Client, settings Config, logger *slog.Logger, regis
 		}, []string{"operation", "status"}),
 	}
 	s.setMemoryLimit(debug.SetMemoryLimit(-1))
-	s.stalls.initialize()
 	s.tasksCtx, s.stopTasks = context.WithCancel(context.Background())
 	s.httpServer = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadTimeout: stallTimeout, MaxHeaderBytes: maxHeaderBytes,
@@ -115,7 +113,6 @@ func Start(store *clientcore.Client, settings Config, logger *slog.Logger, regis
 	}()
 	s.tasks.Go(func() { s.runUploadExpiry(s.tasksCtx) })
 	s.tasks.Go(func() { s.requests.Run(s.tasksCtx, admission.MeasureSchedulingDelay) })
-	s.tasks.Go(func() { s.stalls.run(s.tasksCtx, s.isExhausted) })
 	return s, nil
 }
 

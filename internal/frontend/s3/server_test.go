@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -49,8 +48,6 @@ func TestFullSlotsReturnSlowDownAndAbortedUploadStoresNothing(t *testing.T) {
 		t.Run(limitName, func(t *testing.T) {
 			t.Parallel()
 			e := startEndpointWith(t, clienttest.Options{}, settings)
-			// The upload stands for one that makes progress.
-			e.server.stalls.maxChecks.Store(math.MaxInt64)
 			waitUntil(t, "the endpoint is idle", e.isIdle)
 			reader, writer := io.Pipe()
 			stalled := e.newSignedRequest(http.MethodPut, "/bucket/stalled", payloadUnsigned, reader)

@@ -79,30 +79,10 @@ func (a socketAddress) getTCPInfo() (info *unix.TCPInfo, err error) {
 	return info, cmp.Or(controlErr, err)
 }
 
-// getIdleTime returns the time since the connection last carried data, or zero if that is unknown.
-func (a socketAddress) getIdleTime() time.Duration {
-	info, err := a.getTCPInfo()
-	if err != nil {
-		return 0
-	}
-	return time.Duration(min(info.Last_data_recv, info.Last_data_sent)) * time.Millisecond
-}
-
-// reset closes the connection and drops its unsent bytes. Both calls fail only on a closed connection.
-func (a socketAddress) reset() {
-	_ = a.connection.SetLinger(0)
-	_ = a.connection.Close()
-}
-
-func (r *request) getSocket() (_ socketAddress, hasSocket bool) {
-	address, hasSocket := r.Context().Value(http.LocalAddrContextKey).(socketAddress)
-	return address, hasSocket
-}
-
 // getAge returns the time since the request's last byte arrived, or an error if the S3 client
 // has disconnected. The request's context reports a disconnect too late to stop a commit.
 func (r *request) getAge() (time.Duration, error) {
-	address, hasSocket := r.getSocket()
+	address, hasSocket := r.Context().Value(http.LocalAddrContextKey).(socketAddress)
 	if !hasSocket {
 		return 0, nil
 	}
