@@ -49,8 +49,10 @@ func dialSession(ctx context.Context, address string, config *tls.Config) (*sess
 		if strings.Contains(remote.Error(), "certificate") {
 			return nil, fmt.Errorf("%s rejected this credential as revoked, expired or from another cluster: %w: %w", address, err, object.ErrPermission)
 		}
-		return nil, fmt.Errorf("%s rejected protocol version %v, so its release is too old or too new: %w",
-			address, protocol.GetSupported(), err)
+		if strings.Contains(remote.Error(), "no application protocol") {
+			return nil, fmt.Errorf("%s rejected protocol version %v, so its release is too old or too new: %w",
+				address, protocol.GetSupported(), err)
+		}
 	}
 	return established, err
 }

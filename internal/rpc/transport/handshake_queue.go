@@ -61,6 +61,10 @@ func (q *handshakeQueue) applyTo(config *tls.Config, beforeWait func()) (_ *tls.
 			beforeWait()
 			admitted, err = q.waitForAdmission(hello.ServerName == "")
 		}
+		if err != nil {
+			// This suppresses the TLS alert, which earlier releases report as a version mismatch.
+			hello.Conn.Close()
+		}
 		return nil, err
 	}
 	return config, func() {

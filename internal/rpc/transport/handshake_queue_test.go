@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,7 @@ import (
 // startKeyExchange returns when q admits or sheds a ClientHello with serverName.
 func startKeyExchange(q *handshakeQueue, serverName string) (finish func(), _ error) {
 	config, finish := q.applyTo(new(tls.Config), func() {})
-	_, err := config.GetConfigForClient(&tls.ClientHelloInfo{ServerName: serverName})
+	_, err := config.GetConfigForClient(&tls.ClientHelloInfo{ServerName: serverName, Conn: new(net.TCPConn)})
 	return finish, err
 }
 
