@@ -9,7 +9,8 @@ import (
 )
 
 // Each connection bounds its own queue of replies, and this file bounds their sum over all clients.
-// A request that has arrived in part counts as an unread reply of its size.
+// A request that has arrived in part counts with its size, but only against clients that have stopped inside a request.
+// Otherwise healthy uploads would disconnect slow readers, whose progress is visible only at long intervals.
 const (
 	// minUnreadBytes is the queue length from which a connection counts.
 	minUnreadBytes = 16 << 10
@@ -72,9 +73,11 @@ func (u *unreadReplies) runChecks() {
 
 // checkConnections takes and returns the number of successive checks at which each queue had not moved.
 func (u *unreadReplies) checkConnections(previousCounts map[*connection]int) map[*connection]int {
-	connections, counts, totalBytes := u.listConnections(), make(map[*connection]int), int64(0)
+	connections, counts := u.listConnections(), make(map[*connection]int)
+	var totalReplyBytes, totalRequestBytes int64
 	for _, c := range connections {
-		totalBytes += getUnreadBytes(c)
+		totalReplyBytes += c.queuedBytes.Load()
+		totalRequestBytes += c.incomingBytes.Load()
 		counts[c] = previousCounts[c] + 1
 		if c.socket.hasProgressed.Swap(false) {
 			counts[c] = 0
@@ -82,14 +85,19 @@ func (u *unreadReplies) checkConnections(previousCounts map[*connection]int) map
 	}
 	slices.SortFunc(connections, func(a, b *connection) int { return cmp.Compare(counts[b], counts[a]) })
 	for _, c := range connections {
-		limitBytes, queuedBytes := u.network.config.MaxUnreadBytes, getUnreadBytes(c)
-		if totalBytes <= limitBytes || counts[c] < maxStalledChecks {
-			break
+		limitBytes, replyBytes, requestBytes := u.network.config.MaxUnreadBytes, c.queuedBytes.Load(), c.incomingBytes.Load()
+		totalBytes := totalReplyBytes
+		if requestBytes > 0 {
+			totalBytes += totalRequestBytes
 		}
-		err := fmt.Errorf("client %s has stopped with %d bytes of unread replies and unfinished requests, and those of all clients exceed %d", c.credential.Name, queuedBytes, limitBytes)
+		if totalBytes <= limitBytes || counts[c] < maxStalledChecks {
+			continue
+		}
+		err := fmt.Errorf("client %s has stopped with %d bytes of unread replies and unfinished requests, and those of all clients exceed %d", c.credential.Name, replyBytes+requestBytes, limitBytes)
 		u.network.config.Logger.Warn("closing connection", "error", err)
 		c.close(err)
-		totalBytes -= queuedBytes
+		totalReplyBytes -= replyBytes
+		totalRequestBytes -= requestBytes
 	}
 	return counts
 }
