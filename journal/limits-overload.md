@@ -51,7 +51,7 @@ It was normal within 2 s, with no eviction or election. That is the third attemp
 | 2,500 Go clients of one node, each paused after a read of 500 kB | **794 MiB** | [386 MiB](bug-idle-connections-keep-buffers.md) |
 | 8,000 of them, which is near the node's limit of connections | Not run | 393 MiB |
 | 250 uploads that stop inside a block | **1,608 MiB** | [390 MiB](bug-unfinished-requests-exceed-memory.md) |
-| 80 paused S3 requests | **No other request is served** | [Served after 2 to 4 s](bug-paused-s3-clients-stop-endpoint.md) |
+| 80 paused S3 requests | **No other request is served** | [Unchanged: the fix was reverted](bug-paused-s3-clients-stop-endpoint.md) |
 | 14,000 idle S3 connections and 2,000 paused uploads. A process may have only 20,000 descriptors here | Not run | Peak 418 MiB. The first of 83 GETs failed |
 
 In the mount's run, background commits were refused as overloaded and each refusal was logged, up to 1,350 lines a second. 114 calls got `EIO`, around the kill of the processes.
