@@ -120,10 +120,15 @@ type linkMonitor struct {
 	probation   linkProbation
 }
 
-func (n *Network) startLinkMonitors() {
-	first := &linkMonitor{network: n, site: (n.self.Site + 1) % cluster.SiteCount}
-	second := &linkMonitor{network: n, site: (n.self.Site + 2) % cluster.SiteCount, thirdSite: first}
+func (n *Network) newLinkMonitors() (first, second *linkMonitor) {
+	first = &linkMonitor{network: n, site: (n.self.Site + 1) % cluster.SiteCount}
+	second = &linkMonitor{network: n, site: (n.self.Site + 2) % cluster.SiteCount, thirdSite: first}
 	first.thirdSite = second
+	return first, second
+}
+
+func (n *Network) startLinkMonitors() {
+	first, second := n.newLinkMonitors()
 	go first.run()
 	go second.run()
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"tierstore.example/tierstore/internal/rpc/security"
 )
 
 func TestDetourIsLeftEarlyOnlyIfTheThirdSiteIsSilent(t *testing.T) {
@@ -14,5 +16,20 @@ func TestDetourIsLeftEarlyOnlyIfTheThirdSiteIsSilent(t *testing.T) {
 		m := &linkMonitor{silentCount: testCase.silentCount, thirdSite: new(linkMonitor)}
 		m.thirdSite.isSilent.Store(testCase.isThirdSiteSilent)
 		require.Equal(t, testCase.expected, m.isDetourSilent(), "%+v", testCase)
+	}
+}
+
+func TestMissedPingOfOneSiteEndsTheDetourOfTheOther(t *testing.T) {
+	for _, isSwapped := range []bool{false, true} {
+		// Without targets, no ping is answered.
+		relayed, relaying := (&Network{self: &security.Credential{}}).newLinkMonitors()
+		if isSwapped {
+			relayed, relaying = relaying, relayed
+		}
+		relayed.sendPings()
+		relayed.sendPings()
+		require.False(t, relayed.isDetourSilent())
+		relaying.sendPings()
+		require.True(t, relayed.isDetourSilent())
 	}
 }
