@@ -197,3 +197,5 @@ A client's VM had 2.6 vCPUs idle and sent 4,200 packets a second, and its genera
 
 **Question.** The run on 484 VMs went at the speed of its slowest voter and executors, and failed the reads that they shed. The changes for that have run only in the model and on a tenth of the size, which has too few nodes to always have a slow one.
 Do 3 x 300 nodes now carry the peak for a minute in a valid run, and how long do writes stall when a site is killed at half of it?
+
+Both benchmarks were void; see [where the time goes](time-at-full-size.md#few-busy-clients-at-8624fea).

@@ -235,3 +235,72 @@ No metadata VM was out of processor time. But the hosts withheld 2-3.3 of 5 vCPU
 **Wrong guesses.** I expected more and smaller VMs to lower the latency, because each sends fewer packets. But a client on every VM made the connections sparse again: 2.6 packets for each operation instead of 2.0.
 Each step of the run also took 20-60 s to reach all VMs. And a busy loop does not show which hosts withhold time: it met almost none, while a loop that sleeps and wakes lost up to 2.5 vCPUs.
 So much of that time is probably the delay in waking an idle vCPU. The guests' polling before a halt is off, and was left so.
+
+## Few busy clients, at `8624fea`
+
+The build had fixes for all six: [relays](commit-hops.md), verdicts, [shed lookups](shed-lookups.md), [mounts](mount-admission.md) and [evictions](limits-faults.md). Sites 0 and 2 had 109 VMs of 7 vCPUs each in use: 21 for metadata nodes,
+30 with a Go client, a mount and one or two homes, and 58 with the other homes. Site 1 had its 300 nodes on 31 VMs, and a seventh of the load. The VMs with the least steal time in a 10 s measurement got the metadata nodes.
+The settings were `voter_bandwidth: 300MiB`, `max_log_rate: 16MiB`, `pack_interval: 10ms` and 32 partitions. Two benchmarks ran in succession, for 336 core-hours. Neither had a violation, and **both are void.**
+
+**The peak went worse than before.** These hosts withheld 23-27% of the processor time instead of 14%, and the layout differed, so the two runs do not measure the changes, and do not exclude that one of them did harm.
+The second benchmark offered 110 million operations in 72 s, which the limit of 218 VMs allows in 40 s.
+
+| State | Offered a second | Completed | Failed | Commits | Warm read p50 / p99, ms | Commit p50 / p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| Three sites | 810,000 | 759,000 | 6.4%, most in site 1 | 56,000 | 45 / 1,500 | 370 / 2,000 |
+| The 5 s after the kill | 810,000 | 822,000 | 0.7% | 62,000 | 46 / 540 | 230 / 770 |
+| The next 11 s | 810,000 | 798,000 | 1.0% | 59,000 | 45 / 1,100 | 250 / 1,300 |
+| The second benchmark, for 60 s | 1,620,000 | **1,100,000,** 40% of the limit | **33%** | **82,000** | 290 / 3,400 | 820 / 5,000 |
+
+Site 1 was overloaded from the start, with 20 homes on a VM. The benchmark gives a write stall of 87 ms, but that understates it, probably because commits that were already past the log kept being acknowledged. The rows below say more.
+
+| Phase | Half | 90% | The last | Why the last were last |
+| --- | --- | --- | --- | --- |
+| Preload, by generator: three sites | 21.4 s | 22.4 s | 23.6 s | No tail |
+| The same with site 1 down | 33.3 s | 39.0 s | 42.6 s | Not analyzed |
+| The kill, after its time, by host | 9 ms | 33 ms | 53 ms | |
+| New leader of site 1's stream | | | 208 ms | One election, after 156 ms of silence |
+| Site 1's eviction is known, by metadata node | 398 ms | 448 ms | 470 ms | Not analyzed; the clocks differ by up to 250 ms, so these two rows are rough |
+| **First write that began after the kill,** by generator | **327 ms** | 460 ms | 3,400 ms | The last was a mount on a full VM. A commit took 230 ms anyway |
+| A read through the Go client at 810,000/s, p50 | 43 ms | 71 ms | 1,190 ms | The hosts of the slowest tenth withheld 3.2 of 7 vCPUs, and those of the faster half 1.2 |
+| The same at the peak | 860 ms | 1,570 ms | 2,040 ms | A backlog in all, up to the generators' limit of 131,072 operations |
+| Audit of 4.1 million keys in two sites | 25 s | 28 s | 41 s | Not analyzed |
+
+| Share of the surviving 1,526 vCPUs | At 810,000/s | At the peak |
+| --- | --- | --- |
+| Nodes and mounts computing | 23% | 28% |
+| Generators | 4% | 6% |
+| Sending | 11% | 13% |
+| Waiting for a disk | 0.6% | 0.5% |
+| Withheld by the hosts | 27% | 23% |
+| Idle | 34% | 30% |
+
+Steal time and the guests' own counters do not add up exactly.
+
+| Mean time of a commit at the median coordinator, ms | 810,000/s, site down | The peak | The limit |
+| --- | --- | --- | --- |
+| Its pack | 55 | 58 | 0 if the value fits into the log |
+| Waiting for admission | 0 | 112 | 0 |
+| Until it is executed | 66 | 126 | 40 for both: one round trip and the hops in a site |
+| Until it is stable | 74 | 238 | |
+| The rest at its home: the pack's interval, and the hop to the coordinator | 22 | 93 | |
+| Between client and home, from the client's median | 14 | Mostly its own backlog | |
+
+[commit-hops.md](commit-hops.md) lists each hop.
+
+### What the changes did
+
+- At 810,000/s one voter lost 2.9 vCPUs to its host, and no voter had the log later than 45 ms. Before, a loss of 2.0 had delayed two voters and their executors to 96 ms and more.
+- A pack took 58 ms at the peak instead of 125. The effect of the verdicts' fix does not show, because the partners of lagging executors were the busiest.
+- Live nodes were evicted 9 times in both benchmarks, against 34.
+- A VM sent 2.1 packets for each completed operation instead of 2.6, and sending took 13% of the processors instead of 25%. That is the layout's gain.
+
+### What stands in the way
+
+1. **Executors on starved hosts.** Three of site 2's 18 lost 2.1-4.2 vCPUs, fell 5-7 s behind the log and answered nothing. Their partners then lagged by 100-300 ms, and every executor waited about 100 ms for verdicts. Each of the three
+   held its lock for 54-63% of the time while over one vCPU was idle. They had 3 GB of their limit of 4 GiB in use, and garbage collection was 29% of two short profiles. Nothing moves partitions away from a slow host.
+2. **A measurement beforehand does not find those hosts.** A voter that had lost no time in it then lost 4.6 of 7 vCPUs. Runs of a tenth of the size were valid, with 8-9% withheld. The full size always had a tenth of its hosts far worse than that.
+3. **The design's floor for a commit is above the target.** On quiet machines the model takes 123 ms with packs: two round trips between sites 60, the cache lease 21, intervals 9, and hops and queues 33. 80 ms needs the values in the log, which these links cannot carry, or no cache leases.
+4. **The generators' own backlog** voids every overloaded run, and costs it throughput: a Go client with 131,072 operations in progress fell 1.6 s behind.
+
+The next run should have 27 or more metadata nodes a site, a `memory_limit` of 16 GiB for them, and hosts that withhold under a tenth.
