@@ -18,6 +18,8 @@ const (
 	minJumpLength = 500 * time.Millisecond
 	// maxJumpObservationGap bounds the real time that a recorded jump includes.
 	maxJumpObservationGap = 5 * time.Second
+	// In any time, the members' log clock gains less than that time over maxDriftDivisor without a jump.
+	maxDriftDivisor = 50
 )
 
 // clockReading says that the log clock showed logTime between the local times before and after.
@@ -28,20 +30,43 @@ type clockReading struct {
 	isMember bool
 }
 
+// observedJump is a gain of this process's log clock. The members may have made that jump earlier, but not before alignedAt.
+type observedJump struct {
+	object.TimeJump
+	alignedAt object.Timestamp
+}
+
 // jumpRecorder finds the jumps of this process's log clock.
 type jumpRecorder struct {
 	last clockReading
+	// alignedAt is the latest log time at which the clock is known to have agreed with the members'.
+	// It is zero if the clock has started or been set back since.
+	alignedAt object.Timestamp
 	// pending holds the jumps in the order of their observation. The first recordedCount are in object.TimeJumpsKey.
-	pending       object.TimeJumps
+	pending       []observedJump
 	recordedCount atomic.Int64
 	isRecording   atomic.Bool
 }
 
-// addReading ignores the gain of a process that was no member, which may only have caught up with the others.
+// addReading ignores the gain of a clock that has never been a member's, which may only have caught up with the others.
+// That of a former member counts, because no node is a member while the quorum is lost.
 func (r *jumpRecorder) addReading(next clockReading) {
-	gap := next.after - r.last.before
-	if r.last.isMember && gap <= maxJumpObservationGap && next.logTime.GetLogTime()-r.last.logTime.GetLogTime() >= gap+minJumpLength {
-		r.pending = append(r.pending, object.TimeJump{Start: r.last.logTime, End: next.logTime})
+	last := r.last
+	minGap, maxGap := next.before-last.after, next.after-last.before
+	elapsedLogTime := next.logTime.GetLogTime() - last.logTime.GetLogTime()
+	jump, minGain := observedJump{object.TimeJump{Start: last.logTime, End: next.logTime}, r.alignedAt}, minJumpLength
+	if !last.isMember || maxGap > maxJumpObservationGap {
+		// The latest possible start shortens no TTL.
+		jump.Start = last.logTime.Add(minGap)
+		minGain += (jump.Start.GetLogTime() - r.alignedAt.GetLogTime()) / maxDriftDivisor
+	}
+	switch {
+	case r.alignedAt != 0 && elapsedLogTime >= maxGap+minGain:
+		r.pending, r.alignedAt = append(r.pending, jump), next.logTime
+	case next.isMember:
+		r.alignedAt = next.logTime
+	case elapsedLogTime <= minGap-minJumpLength:
+		r.alignedAt = 0
 	}
 	r.last = next
 }
@@ -65,7 +90,7 @@ func (s *Service) recordJumpIfDue(ctx context.Context) {
 }
 
 // recordJump adds jump to object.TimeJumpsKey, unless another node has done so.
-func (s *Service) recordJump(ctx context.Context, jump object.TimeJump) error {
+func (s *Service) recordJump(ctx context.Context, jump observedJump) error {
 	infos, err := s.store.ReadInfos(ctx, []string{object.TimeJumpsKey})
 	if err != nil {
 		return err
@@ -74,10 +99,10 @@ func (s *Service) recordJump(ctx context.Context, jump object.TimeJump) error {
 	if err != nil {
 		return err
 	}
-	jumps, isAdded := jumps.AddJump(jump)
-	if !isAdded {
+	added, isAdded := jumps.AddJump(jump.TimeJump)
+	if !isAdded || jumps.GetSkippedTime(jump.alignedAt, jump.Start) > 0 {
 		return nil
 	}
 	isUnchanged := object.Condition{Kind: object.IfVersion, Key: object.TimeJumpsKey, Version: infos[0].Version}
-	return s.store.commitMutations(ctx, []object.Condition{isUnchanged}, object.Mutation{Kind: object.Put, Key: object.TimeJumpsKey, Attributes: jumps.GetAttributes()})
+	return s.store.commitMutations(ctx, []object.Condition{isUnchanged}, object.Mutation{Kind: object.Put, Key: object.TimeJumpsKey, Attributes: added.GetAttributes()})
 }

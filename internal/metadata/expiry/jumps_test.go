@@ -9,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestOnlyGainOfMemberIsJump(t *testing.T) {
@@ -22,7 +23,8 @@ func TestOnlyGainOfMemberIsJump(t *testing.T) {
 		{"shortest jump", true, tickInterval, tickInterval + minJumpLength, 1},
 		{"alignment", true, tickInterval, tickInterval + stampMargin, 0},
 		{"short pause", true, 3 * time.Second, 3 * time.Second, 0},
-		{"jump at an unknown time of a long pause", true, time.Hour, 2 * time.Hour, 0},
+		{"jump at an unknown time of a long pause", true, time.Hour, 2 * time.Hour, 1},
+		{"drift in a long pause", true, time.Hour, time.Hour + 36*time.Second, 0},
 		{"start of the node", false, tickInterval, time.Hour, 0},
 	} {
 		var recorder jumpRecorder
@@ -33,27 +35,80 @@ func TestOnlyGainOfMemberIsJump(t *testing.T) {
 	}
 }
 
-func TestRemainingTTLOutlastsJumpOfLogTime(t *testing.T) {
-	metadata := objecttest.NewMetadata()
-	hold := object.Expiry{TTL: 30 * time.Second, Start: object.NewTimestamp(time.Second)}
-	// Each node observes two jumps of an hour, at slightly different positions.
-	for nodeIndex := range 3 {
-		service := New(Config{Metadata: metadata, Logger: slog.New(slog.DiscardHandler)})
-		now, skipped := 2*time.Second+time.Duration(nodeIndex)*time.Millisecond, time.Duration(0)
-		for _, step := range []time.Duration{0, time.Hour, 0, time.Hour} {
-			now, skipped = now+tickInterval, skipped+step
-			service.jumps.addReading(clockReading{object.NewTimestamp(now + skipped), now, now, true})
-		}
-		for range 3 {
-			service.recordJumpIfDue(t.Context())
-			service.tasks.Wait()
-		}
+// clockStep precedes a reading. The local time advances by gap, and log time by gap+gain.
+type clockStep struct {
+	gap, gain time.Duration
+	isMember  bool
+}
+
+// recordSteps runs a node whose clocks begin at start, and returns all jumps that metadata lists afterwards.
+func recordSteps(t *testing.T, metadata object.Metadata, start time.Duration, steps ...clockStep) object.TimeJumps {
+	service := New(Config{Metadata: metadata, Logger: slog.New(slog.DiscardHandler)})
+	now, logTime := start, start
+	for _, step := range steps {
+		now, logTime = now+step.gap, logTime+step.gap+step.gain
+		service.jumps.addReading(clockReading{object.NewTimestamp(logTime), now, now, step.isMember})
+	}
+	for range steps {
+		service.recordJumpIfDue(t.Context())
+		service.tasks.Wait()
 	}
 	infos, err := store{metadata}.ReadInfos(t.Context(), []string{object.TimeJumpsKey})
 	require.NoError(t, err)
 	jumps, err := object.DecodeTimeJumps(&infos[0])
 	require.NoError(t, err)
+	return jumps
+}
+
+func TestRemainingTTLOutlastsJumpOfLogTime(t *testing.T) {
+	m := startSingleExecutor(t)
+	m.advanceTime(time.Second)
+	live := object.Expiry{TTL: 30 * time.Second, Start: m.GetLogTime()}
+	m.jumpLogTime(time.Hour)
+	m.advanceTime(time.Second)
+	require.False(t, m.service.elapsed.hasElapsed(live), "the deleter has counted the jump")
+
+	metadata := objecttest.NewMetadata()
+	hold := object.Expiry{TTL: 30 * time.Second, Start: object.NewTimestamp(time.Second)}
+	var jumps object.TimeJumps
+	// Each node observes two jumps of an hour, at slightly different positions.
+	for nodeIndex := range 3 {
+		tick, jump := clockStep{tickInterval, 0, true}, clockStep{tickInterval, time.Hour, true}
+		jumps = recordSteps(t, metadata, 2*time.Second+time.Duration(nodeIndex)*time.Millisecond, tick, jump, tick, jump)
+	}
 	require.Len(t, jumps, 2)
 	now := hold.Start.Add(2*time.Hour + 10*time.Second)
 	require.Equal(t, 20*time.Second+2*tickInterval, jumps.PostponeExpiry(hold, now).GetRemaining(now))
+}
+
+func TestFormerMemberRecordsJump(t *testing.T) {
+	const start, gain = time.Hour, 35 * time.Second
+	member := clockStep{isMember: true}
+	expected := object.TimeJumps{{Start: object.NewTimestamp(start + time.Minute), End: object.NewTimestamp(start + time.Minute + gain)}}
+	for name, testCase := range map[string]struct {
+		steps    []clockStep
+		expected object.TimeJumps
+	}{
+		"lost quorum":       {[]clockStep{member, {gap: time.Minute}, {gain: gain}, member}, expected},
+		"long pause":        {[]clockStep{member, {gap: time.Minute, gain: gain}, member}, expected},
+		"drift":             {[]clockStep{member, {gap: time.Hour}, {gain: gain}, member}, nil},
+		"restarted replica": {[]clockStep{member, {gain: -gain}, {gain: gain}, member}, nil},
+	} {
+		require.ElementsMatch(t, testCase.expected, recordSteps(t, objecttest.NewMetadata(), start, testCase.steps...), name)
+	}
+}
+
+func TestReturningNodeDoesNotRepeatRecordedJump(t *testing.T) {
+	metadata, member := objecttest.NewMetadata(), clockStep{isMember: true}
+	expected := recordSteps(t, metadata, time.Hour, member, clockStep{time.Second, time.Minute, true})
+	require.Len(t, expected, 1)
+	require.Equal(t, expected, recordSteps(t, metadata, time.Hour, member, clockStep{gap: 5 * time.Minute}, clockStep{gain: time.Minute}, member))
+}
+
+func TestJumpAtSecondRestartIsRecorded(t *testing.T) {
+	metadata, member := objecttest.NewMetadata(), clockStep{isMember: true}
+	recordSteps(t, metadata, time.Hour, member)
+	// The next process starts from the log's last batch, and adopts the clock of a node that has run through both restarts.
+	jumps := recordSteps(t, metadata, time.Hour, clockStep{}, clockStep{tickInterval, time.Minute, false}, member)
+	expectedfailure.Run(t, "A restored object expires early", func(t require.TestingT) { require.Len(t, jumps, 1) })
 }
