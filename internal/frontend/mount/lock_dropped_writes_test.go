@@ -1,10 +1,13 @@
 package mount
 
 import (
+	"errors"
 	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
 )
 
 func TestUnlockReportsWritesThatCrashHasDropped(t *testing.T) {
@@ -51,4 +54,55 @@ func TestUnlockReportsWritesThatLostLockHasDropped(t *testing.T) {
 	a.takeOverLock(b, "lock")
 	expectErrno(t, "unlock", flock(lock, unix.LOCK_UN), unix.EIO)
 	a.expectContent("seat", "free")
+}
+
+func TestUnlockReportsDropOfLostLockAfterHandover(t *testing.T) {
+	mounts := startSiteMounts(t, 2, "-supervise")
+	a, b := mounts[0], mounts[1]
+	a.runShell("touch lock; printf free > seat")
+	lock := a.open("lock", unix.O_RDWR)
+	check(t, flock(lock, unix.LOCK_EX))
+	writeAt(t, a.open("seat", unix.O_WRONLY|unix.O_TRUNC), 0, "sold")
+	workerID, successor := a.getStatistics().PID, b.open("lock", unix.O_RDWR)
+	check(t, unix.Kill(workerID, unix.SIGSTOP))
+	check(t, errors.Join(flock(successor, unix.LOCK_EX), unix.Kill(workerID, unix.SIGCONT)))
+	a.waitForEmptyWriteBuffers()
+	a.handOver()
+	expectErrno(t, "unlock", flock(lock, unix.LOCK_UN), unix.EIO)
+	a.expectContent("seat", "free")
+}
+
+func TestUnlockReportsDropUnderLiveLock(t *testing.T) {
+	m, faults := startMountWithCommitFaults(t, "-supervise")
+	m.runShell("touch lock; printf free > seat")
+	var lock, seat *os.File
+	closeSeat := func() { expectErrno(t, "close", seat.Close(), unix.ENOSPC) }
+	for _, testCase := range []struct {
+		name       string
+		afterDrop  func()
+		isReported bool
+	}{
+		{"no other call", func() {}, false},
+		{"handover", m.handOver, false},
+		{"downgrade", func() { check(t, lockBytes(lock, unix.F_RDLCK, 0, 0)) }, false},
+		{"close", closeSeat, true},
+		{"handover and close", func() { m.handOver(); closeSeat() }, true},
+		{"crash", m.crashWorker, false},
+	} {
+		lock, seat = m.open("lock", unix.O_RDWR), m.open("seat", unix.O_WRONLY)
+		check(t, lockBytes(lock, unix.F_WRLCK, 0, 0))
+		faults.refuseCommits(object.ErrNoSpace)
+		writeAt(t, seat, 0, "sold")
+		m.waitForEmptyWriteBuffers()
+		faults.acceptCommits()
+		testCase.afterDrop()
+		if !testCase.isReported {
+			expectErrno(t, "unlock after "+testCase.name, lockBytes(lock, unix.F_UNLCK, 0, 0), unix.EIO)
+			_ = seat.Close()
+		}
+		check(t, lockBytes(lock, unix.F_UNLCK, 0, 0))
+		// It is stale after the crash.
+		_ = lock.Close()
+		m.expectContent("seat", "free")
+	}
 }

@@ -63,7 +63,7 @@ func (s *stateCoder) Code(c *codec.Coder) {
 		s.files.CodeHandle(c, &h)
 		*descriptor = h
 	})
-	s.starters = append(s.starters, s.files.StartDecodedFiles, startLocks)
+	s.starters = append(s.starters, s.files.StartDecodedFiles, startLocks, s.files.RestoreDrops)
 }
 
 func (s *stateCoder) codeTree(c *codec.Coder, owner *fstree.Tree) {

@@ -207,8 +207,8 @@ func (m *Manager) release(r *request, f *lockedFile, event closeEvent) error {
 			err = fmt.Errorf("the unlock has dropped writes: %w: %w", *cause, clientcore.ErrUnknownOutcome)
 		}
 	}
-	if event.unlocked != nil && CanReportLostWrites(event.unlocked.start) && m.takeUnreportedDrops(locks, event.descriptor) && err == nil {
-		err = fmt.Errorf("the writes under the lost lock were dropped: %w", clientcore.ErrUnknownOutcome)
+	if event.unlocked != nil && CanReportLostWrites(event.unlocked.start) && m.takeUnreportedDrops(locks, event) && err == nil {
+		err = fmt.Errorf("the writes under the lock were dropped: %w", clientcore.ErrUnknownOutcome)
 	}
 	return err
 }

@@ -54,9 +54,13 @@ func (m *Manager) setLocks(f *lockedFile, locks []lockRange) {
 	f.closes.removeUnusedWatches(locks)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	grantedIndex := slices.IndexFunc(locks, func(held lockRange) bool { return held.holder.rangeCount == 0 })
 	m.holders.addHolders(locks, f.session)
 	for _, held := range f.locks {
 		m.holders.removeHolderRange(held.holder)
+	}
+	if grantedIndex >= 0 {
+		transferDrops(f.locks, &locks[grantedIndex])
 	}
 	recordLocks(f.locks, locks)
 	close(f.changed)

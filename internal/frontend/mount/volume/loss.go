@@ -66,7 +66,7 @@ func (f *File) recordLoss(cause error) {
 		}
 		f.volume.mutex.Unlock()
 	}
-	if isLockLost {
+	if f.WriteBuffer != nil {
 		f.WriteBuffer.Fence.RecordDrop(func() bool {
 			return !slices.ContainsFunc(losses, func(loss *dataLoss) bool { return !loss.isReported.Load() })
 		})

@@ -17,6 +17,8 @@ type StateCoder struct {
 	format handoverformat.Version
 	// starters begin the background work of the decoded state.
 	starters []func()
+	// failedHandles has the decoded handles whose changes were dropped.
+	failedHandles []*Handle
 }
 
 // NewStateCoder returns a coder that shares the references of g.
@@ -28,6 +30,13 @@ func NewStateCoder(g *codec.Graph, v *Volume, format handoverformat.Version) *St
 func (s *StateCoder) StartDecodedFiles() {
 	for _, start := range s.starters {
 		start()
+	}
+}
+
+// RestoreDrops follows the start of the decoded locks. The format does not say which losses have been reported.
+func (s *StateCoder) RestoreDrops() {
+	for _, h := range s.failedHandles {
+		s.volume.Store.Locks.RestoreDrop(h.OpenerThreadID, h.loss.Load().isReported.Load)
 	}
 }
 
@@ -115,6 +124,9 @@ func (s *StateCoder) CodeHandle(c *codec.Coder, pointer **Handle) {
 		codec.Int(c, new(locks.RangeCount))
 		codec.Int(c, new(getEncodedLockGroup(locks)))
 		codec.Atomic(c, s.codeLoss, &h.loss, &h.foreignLoss)
+		if c.IsDecoding() && h.loss.Load() != nil && fstree.CanChangeFile(h.flags) {
+			s.failedHandles = append(s.failedHandles, h)
+		}
 		codec.Atomic(c, s.codeFile, &h.File)
 		codec.Reference(s.Graph, &h.partial, s.codePartialAppend)
 		h.Pass.Code(s.Graph, s.format)
