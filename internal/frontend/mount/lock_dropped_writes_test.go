@@ -87,6 +87,7 @@ func TestUnlockReportsDropUnderLiveLock(t *testing.T) {
 		{"downgrade", func() { check(t, lockBytes(lock, unix.F_RDLCK, 0, 0)) }, false},
 		{"close", closeSeat, true},
 		{"handover and close", func() { m.handOver(); closeSeat() }, true},
+		{"fsync and handover", func() { expectErrno(t, "fsync", seat.Sync(), unix.ENOSPC); m.handOver() }, true},
 		{"crash", m.crashWorker, false},
 	} {
 		lock, seat = m.open("lock", unix.O_RDWR), m.open("seat", unix.O_WRONLY)

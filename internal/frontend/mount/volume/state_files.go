@@ -17,7 +17,7 @@ type StateCoder struct {
 	format handoverformat.Version
 	// starters begin the background work of the decoded state.
 	starters []func()
-	// failedHandles has the decoded handles whose changes were dropped.
+	// failedHandles has the decoded handles whose changes were dropped, and that have had no fsync since.
 	failedHandles []*Handle
 }
 
@@ -33,7 +33,7 @@ func (s *StateCoder) StartDecodedFiles() {
 	}
 }
 
-// RestoreDrops follows the start of the decoded locks. The format does not say which losses have been reported.
+// RestoreDrops follows the start of the decoded locks. The format does not say which losses a write has reported.
 func (s *StateCoder) RestoreDrops() {
 	for _, h := range s.failedHandles {
 		s.volume.Store.Locks.RestoreDrop(h.OpenerThreadID, h.loss.Load().isReported.Load)
@@ -124,7 +124,8 @@ func (s *StateCoder) CodeHandle(c *codec.Coder, pointer **Handle) {
 		codec.Int(c, new(locks.RangeCount))
 		codec.Int(c, new(getEncodedLockGroup(locks)))
 		codec.Atomic(c, s.codeLoss, &h.loss, &h.foreignLoss)
-		if c.IsDecoding() && h.loss.Load() != nil && fstree.CanChangeFile(h.flags) {
+		// A drop sets both losses, and the fsync that reports it clears foreignLoss.
+		if c.IsDecoding() && h.loss.Load() != nil && h.foreignLoss.Load() != nil && fstree.CanChangeFile(h.flags) {
 			s.failedHandles = append(s.failedHandles, h)
 		}
 		codec.Atomic(c, s.codeFile, &h.File)
