@@ -614,7 +614,7 @@ Single runs of `e2d0bee` at higher rates carried the load but missed the SLO: `m
 
 ### After the corrections
 
-[Performance](../docs/performance.md#against-e1d72aa) has the commands and the latest runs. In earlier
+[A later section](#against-e1d72aa) has newer runs. In earlier
 `sdk` runs there, `20b1a3a` and `2ecec51` each met the SLO in 1 of 3. 4,263, 2,598 and 0 operations failed, against 12,593, 0 and 0. The later `ef801d9` ran on a host that
 withheld CPU time. No run had a violation. The `mount` runs below have the workload's default duration.
 
@@ -815,3 +815,74 @@ with the seeds 74101 to 74103 and about half of the memory written beforehand. T
 
 No operation failed, and there was no violation. Both commits have seconds with slow commits away from the fault, so these runs show no regression.
 They do not establish the cause either: packs were not counted, and the mount was not compared.
+
+## Booking traffic of `240bd2f9` and `c6d4d65`
+
+```sh
+scripts/figures.sh DIR 'run booking RATE --interface INTERFACE --warmup 6s --duration 22s --seed SEED'
+```
+
+Site 1 is killed after 10 s. The runs are shorter than the workload's default. A cell lists three runs in order, with the seeds 74101 to 74103.
+Steal time is the CPU time that the host withheld, from `/proc/stat`. A run is void if its generator fell behind.
+
+| | `mount` | `mount-direct` | `sdk` |
+| --- | --- | --- | --- |
+| **Operations/s offered** | **32,000** | **90,000** | **150,000** |
+| Target, all **missed** | 60,000 | 180,000 | 300,000 |
+| Steal time, s | 1; 0; 92 | 1; 0; 86 | 0; 0; 90 |
+| SLO | met, met, void | missed, met, void | missed, met, void |
+| Warm read p50, ms | 0.87; 0.84; 1.1 | 0.25; 0.24; 2.8 | 0.15; 0.15; 0.21 |
+| Warm read p99, ms | 3.1; 2.5; 429 | 4.1; 3.8; 814 | 2.8; 2.3; 862 |
+| Commit p50, ms | 45; 45; 47 | 48; 47; 93 | 49; 49; 52 |
+| Commit p99, ms | 57; 57; 670 | 271; 72; 1,795 | 625; 93; 976 |
+| Write stall, ms | 187; 185; 103 | 302; 184; 317 | 179; 147; 189 |
+| Failed or unknown operations | 47; 49; 26,703 | 123; 93; 6,078 | 0; 0; 0 |
+| Operations per CPU second of nodes and mounts | 2,050; 2,110; 1,970 | 5,470; 5,500; 5,570 | 12,800; 13,100; 12,000 |
+
+The rates need steady processors, as the third runs show. Steal time does not explain the slow commits in the first runs of `mount-direct` and `sdk`, and their cause is not known. [Two later runs](#240bd2f9-against-19384516) of `sdk` had a commit p99 of 220 and 64 ms, and the second met the SLO.
+The machine's memory had been written once beforehand, because a hypervisor that backs pages lazily slows a first run.
+The benchmark has one Go client per site, which is the best case for its cache, and enough memory not to collect garbage.
+
+### Against df01aae
+
+`df01aae` and `c6d4d65` ran alternately on an otherwise idle machine of that kind, three times each with random seeds. The command was
+`tierstore bench workloads/booking.yaml --interface INTERFACE --rate RATE --warmup 6s --duration 22s --seed SEED`. No run had a violation.
+
+| | `mount`, 28,000/s: `df01aae` | `c6d4d65` | `sdk`, 150,000/s: `df01aae` | `c6d4d65` |
+| --- | --- | --- | --- | --- |
+| SLO | missed, missed, met | met, met, met | void, void, void | missed, met, met |
+| Operations/s from 5 s after the loss | 28,000 | 28,000 | 14,000; 14,000; 150,000 | 150,000 in each |
+| Commit p99, ms | 88; 110; 58 | 59; 59; 59 | 9,863; 6,394; 484 | 262; 92; 95 |
+| Write stall, ms | 436; 445; 443 | 183; 185; 190 | 408; 451; 435 | 182; 183; 184 |
+
+### Against e1d72aa
+
+`e1d72aa` ran alternately with the runs above, at the same rates and with the same seeds. On one machine **the throughput has not improved.** The median write stall fell from 436 to 185 ms.
+The commit p99 of `240bd2f9` was higher than that of `e1d72aa` in seven of the nine pairs, and it failed more operations through the mounts under steal time.
+
+| `e1d72aa` | `mount` | `mount-direct` | `sdk` |
+| --- | --- | --- | --- |
+| Steal time, s | 11; 1; 43 | 8; 1; 138 | 3; 0; 73 |
+| SLO | met, met, missed | missed, missed, void | missed, met, missed |
+| Warm read p99, ms | 3.8; 3.1; 53 | 4.7; 4.8; 369 | 2.7; 2.1; 7.3 |
+| Commit p99, ms | 69; 58; 170 | 77; 62; 432 | 93; 72; 156 |
+| Write stall, ms | 427; 449; 445 | 436; 445; 436 | 390; 434; 447 |
+| Failed or unknown operations | 47; 47; 50 | 101; 95; 120 | 0; 0; 0 |
+| Operations per CPU second | 2,010; 2,080; 2,090 | 5,480; 5,680; 5,670 | 13,100; 13,700; 12,900 |
+
+The SLO applies to each site, so a run can miss it although the p99 over all sites is below the limit.
+
+### Against the baseline
+
+The [baseline](baseline.md) `9b82981` and `240bd2f9` ran alternately at 5,000 operations/s through the mount, with the same durations and the seeds 74201 and 74202.
+Only the first pair had steady processors. A third pair was not completed in the time available.
+
+| | `9b82981` | `240bd2f9` |
+| --- | --- | --- |
+| Steal time, s | 2; 1,442 | 0; 1,089 |
+| SLO | missed, void | met, missed |
+| Warm read p99, ms | 5.6; 7,774 | 2.3; 94 |
+| Commit p99, ms | 53; 14,672 | 50; 223 |
+| Write stall, ms | 758; 571 | 196; 394 |
+| Failed or unknown operations | 17; 1,822 | 10; 20 |
+| Operations per CPU second | 385; 382 | 959; 652 |
