@@ -5,9 +5,11 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestUnlockReportsWritesThatCrashHasDropped(t *testing.T) {
@@ -106,4 +108,23 @@ func TestUnlockReportsDropUnderLiveLock(t *testing.T) {
 		_ = lock.Close()
 		m.expectContent("seat", "free")
 	}
+}
+
+func TestUnlockOfOtherRecordLeavesErrorOfDroppedWrite(t *testing.T) {
+	m, faults := startMountWithCommitFaults(t, "-supervise")
+	m.runShell("touch lock; printf free > seat")
+	lock, seat := m.open("lock", unix.O_RDWR), m.open("seat", unix.O_WRONLY)
+	check(t, lockBytes(lock, unix.F_WRLCK, 0, 1))
+	faults.refuseCommits(object.ErrNoSpace)
+	writeAt(t, seat, 0, "sold")
+	m.waitForEmptyWriteBuffers()
+	faults.acceptCommits()
+	check(t, lockBytes(lock, unix.F_WRLCK, 2, 1))
+	otherErr := lockBytes(lock, unix.F_UNLCK, 2, 1)
+	writtenErr := lockBytes(lock, unix.F_UNLCK, 0, 1)
+	expectErrno(t, "close", seat.Close(), unix.ENOSPC)
+	m.expectContent("seat", "free")
+	expectedfailure.Run(t, "The unlock of a record succeeds although its write was dropped", func(t require.TestingT) {
+		require.ErrorIs(t, writtenErr, unix.EIO, "the other record's unlock returned %v", otherErr)
+	})
 }
