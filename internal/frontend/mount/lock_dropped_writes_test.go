@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestUnlockReportsWritesThatCrashHasDropped(t *testing.T) {
@@ -111,20 +110,64 @@ func TestUnlockReportsDropUnderLiveLock(t *testing.T) {
 }
 
 func TestUnlockOfOtherRecordLeavesErrorOfDroppedWrite(t *testing.T) {
+	type lockCall struct {
+		lockType      int16
+		start, length int64
+		expected      error
+	}
 	m, faults := startMountWithCommitFaults(t, "-supervise")
 	m.runShell("touch lock; printf free > seat")
-	lock, seat := m.open("lock", unix.O_RDWR), m.open("seat", unix.O_WRONLY)
-	check(t, lockBytes(lock, unix.F_WRLCK, 0, 1))
-	faults.refuseCommits(object.ErrNoSpace)
-	writeAt(t, seat, 0, "sold")
-	m.waitForEmptyWriteBuffers()
-	faults.acceptCommits()
-	check(t, lockBytes(lock, unix.F_WRLCK, 2, 1))
-	otherErr := lockBytes(lock, unix.F_UNLCK, 2, 1)
-	writtenErr := lockBytes(lock, unix.F_UNLCK, 0, 1)
-	expectErrno(t, "close", seat.Close(), unix.ENOSPC)
-	m.expectContent("seat", "free")
-	expectedfailure.Run(t, "The unlock of a record succeeds although its write was dropped", func(t require.TestingT) {
-		require.ErrorIs(t, writtenErr, unix.EIO, "the other record's unlock returned %v", otherErr)
-	})
+	for name, testCase := range map[string]struct{ beforeDrop, afterDrop []lockCall }{
+		"later record": {
+			[]lockCall{{unix.F_WRLCK, 0, 1, nil}},
+			[]lockCall{{unix.F_WRLCK, 2, 1, nil}, {unix.F_UNLCK, 2, 1, nil}, {unix.F_UNLCK, 0, 1, unix.EIO}},
+		},
+		"later adjacent record": {
+			[]lockCall{{unix.F_WRLCK, 0, 1, nil}},
+			[]lockCall{{unix.F_WRLCK, 1, 1, nil}, {unix.F_UNLCK, 1, 1, nil}, {unix.F_UNLCK, 0, 1, unix.EIO}},
+		},
+		"earlier adjacent record": {
+			[]lockCall{{unix.F_WRLCK, 0, 1, nil}, {unix.F_WRLCK, 1, 1, nil}},
+			[]lockCall{{unix.F_UNLCK, 1, 1, unix.EIO}, {unix.F_UNLCK, 0, 1, unix.EIO}},
+		},
+		"record without a lock": {
+			[]lockCall{{unix.F_WRLCK, 0, 1, nil}},
+			[]lockCall{{unix.F_UNLCK, 2, 1, nil}, {unix.F_UNLCK, 0, 1, unix.EIO}},
+		},
+		"lock of the whole file": {
+			[]lockCall{{unix.F_WRLCK, 5, 1, nil}},
+			[]lockCall{{unix.F_RDLCK, 0, 0, nil}, {unix.F_UNLCK, 0, 5, nil}, {unix.F_UNLCK, 5, 1, unix.EIO}},
+		},
+		"same record again": {
+			[]lockCall{{unix.F_WRLCK, 0, 2, nil}},
+			[]lockCall{{unix.F_UNLCK, 0, 1, unix.EIO}, {unix.F_WRLCK, 0, 1, nil}, {unix.F_UNLCK, 0, 1, nil}, {unix.F_UNLCK, 1, 1, unix.EIO}},
+		},
+		"ranges of SQLite": {
+			[]lockCall{{unix.F_WRLCK, sqlitePendingByte, 512, nil}},
+			[]lockCall{{unix.F_RDLCK, sqlitePendingByte + 2, 510, nil}, {unix.F_UNLCK, sqlitePendingByte, 2, nil}, {unix.F_UNLCK, 0, 0, unix.EIO}},
+		},
+		"record at the pending byte of SQLite": {
+			[]lockCall{{unix.F_WRLCK, sqlitePendingByte, 1, nil}},
+			[]lockCall{{unix.F_UNLCK, sqlitePendingByte, 1, unix.EIO}},
+		},
+	} {
+		lock, seat := m.open("lock", unix.O_RDWR), m.open("seat", unix.O_WRONLY)
+		runCalls := func(calls []lockCall) {
+			for _, call := range calls {
+				require.ErrorIs(t, lockBytes(lock, call.lockType, call.start, call.length), call.expected, "%s: %+v", name, call)
+			}
+		}
+		runCalls(testCase.beforeDrop)
+		faults.refuseCommits(object.ErrNoSpace)
+		writeAt(t, seat, 0, "sold")
+		m.waitForEmptyWriteBuffers()
+		faults.acceptCommits()
+		// An flock of the same descriptor is another lock.
+		check(t, errors.Join(flock(lock, unix.LOCK_EX), flock(lock, unix.LOCK_UN)))
+		runCalls(testCase.afterDrop)
+		check(t, lockBytes(lock, unix.F_UNLCK, 0, 0))
+		expectErrno(t, "close", seat.Close(), unix.ENOSPC)
+		check(t, lock.Close())
+		m.expectContent("seat", "free")
+	}
 }

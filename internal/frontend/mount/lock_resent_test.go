@@ -12,21 +12,24 @@ import (
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 )
 
+const sqlitePendingByte = 1 << 30
+
 func TestUnlockDuringCrashEndsFence(t *testing.T) {
-	_ = unlockDuringCrash(t, 0)
+	_ = unlockDuringCrash(t, 0, 0)
 }
 
 func TestUnlockOfLaterRangeSucceedsDuringCrash(t *testing.T) {
-	const sqlitePendingByte = 1 << 30
-	check(t, unlockDuringCrash(t, sqlitePendingByte))
+	check(t, unlockDuringCrash(t, sqlitePendingByte, 2))
 }
 
 func TestUnlockOfRecordDuringCrashReportsDroppedWrite(t *testing.T) {
-	expectErrno(t, "unlock", unlockDuringCrash(t, 1), unix.EIO)
+	expectErrno(t, "unlock", unlockDuringCrash(t, 1, 0), unix.EIO)
+	expectErrno(t, "unlock of the only range", unlockDuringCrash(t, sqlitePendingByte, 0), unix.EIO)
 }
 
-// unlockDuringCrash returns the result of the unlock of the bytes from start on, and expects that it ends the fence.
-func unlockDuringCrash(t *testing.T, start int64) (err error) {
+// unlockDuringCrash locks the bytes from start on, and returns the result of the unlock of length of them, or of all if
+// length is zero. It expects that the unlock of any others fails, and that the fence has then ended.
+func unlockDuringCrash(t *testing.T, start, length int64) (err error) {
 	var isGated, isBlocked atomic.Bool
 	gate := make(chan struct{})
 	openGate := sync.OnceFunc(func() { close(gate) })
@@ -47,12 +50,15 @@ func unlockDuringCrash(t *testing.T, start int64) (err error) {
 	writeAt(t, holder, 0, "new")
 	var unlock sync.WaitGroup
 	unlock.Go(func() {
-		err = callWithSignalsBlocked(func() error { return lockBytes(holder, unix.F_UNLCK, start, 0) })
+		err = callWithSignalsBlocked(func() error { return lockBytes(holder, unix.F_UNLCK, start, length) })
 	})
 	waitUntil(t, "the unlock commits the write", isBlocked.Load)
 	m.crashWorker()
 	openGate()
 	unlock.Wait()
+	if length > 0 {
+		expectErrno(t, "unlock of the other bytes", lockBytes(holder, unix.F_UNLCK, 0, 0), unix.EIO)
+	}
 	check(t, os.Mkdir(m.getPath("d"), 0o755))
 	return err
 }

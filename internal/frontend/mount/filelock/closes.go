@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +27,8 @@ type closeEvent struct {
 	owner      uint64
 	isLast     bool
 	unlocked   *lockRange
+	// hasEndedMark is the result of Manager.endMarks for an unlock, whichever call applies that.
+	hasEndedMark *atomic.Bool
 }
 
 // applyTo returns the locks that remain. It may modify locks.
@@ -122,6 +125,7 @@ func (m *Manager) applyCloses(w waiter, f *lockedFile) error {
 	}
 	err := m.reduceLocks(w, f, locks)
 	if err == nil {
+		m.endMarks(f, events)
 		f.closes.removeEvents(len(events))
 	}
 	return err
@@ -194,20 +198,14 @@ func (m *Manager) release(r *request, f *lockedFile, event closeEvent) error {
 			held.holder.releaser.Store(m.processes.getProcess(r.Pid))
 		}
 	}
+	event.hasEndedMark = new(atomic.Bool)
 	f.closes.addEvent(event)
 	err := m.finishCloses(r, f)
 	if err != nil {
 		go m.watchCloses(f)
 	}
-	for _, held := range locks {
-		if held.holder.descriptor != event.descriptor {
-			continue
-		} else if cause := held.holder.dropCause.Swap(nil); cause != nil && err == nil {
-			// Any other errno would deny that the lock has been freed.
-			err = fmt.Errorf("the unlock has dropped writes: %w: %w", *cause, clientcore.ErrUnknownOutcome)
-		}
-	}
-	if event.unlocked != nil && CanReportLostWrites(event.unlocked.start) && m.takeUnreportedDrops(locks, event) && err == nil {
+	if err == nil && event.hasEndedMark.Load() {
+		// Any other errno would deny that the lock has been freed.
 		err = fmt.Errorf("the writes under the lock were dropped: %w", clientcore.ErrUnknownOutcome)
 	}
 	return err

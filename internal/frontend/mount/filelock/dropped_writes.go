@@ -2,66 +2,90 @@ package filelock
 
 import "slices"
 
-// CanReportLostWrites reports whether an unlock of the range from start may fail for the writes under a lost lock.
-// After an error for its pending byte SQLite would never free its other ranges, whose unlock reports the loss instead.
-func CanReportLostWrites(start uint64) bool {
-	const sqlitePendingByte = 1 << 30
-	return start != sqlitePendingByte
+// A drop marks the bytes that are locked at that time, by each holder whose release would have committed the changes.
+// A mark ends when its owner frees its byte, and an unlock fails if it ends one. Later locks, which replace, merge
+// and split the ranges of an owner, neither gain nor lose marks.
+
+// droppedWrite has the marks of one drop in one file.
+type droppedWrite struct {
+	ranges []lockRange
+	// isReported says that the writers have got the error from another call. It must not block.
+	isReported func() bool
 }
 
-// RecordDrop precedes the drop of the changes of f, which may be nil. The next unlock of each lock whose
-// release would have committed them fails, unless isReported then says that their writers have got the error.
+// CanDeferUnlockError reports whether an unlock of the range from start leaves its error to the unlock of its owner's
+// other ranges, if there are any. After an error for its pending byte SQLite would never free those.
+func CanDeferUnlockError(start uint64) bool {
+	const sqlitePendingByte = 1 << 30
+	return start == sqlitePendingByte
+}
+
+// RecordDrop precedes the drop of the changes of f, which may be nil. It takes droppedWrite.isReported.
 func (f *Fence) RecordDrop(isReported func() bool) {
 	if f == nil {
 		return
 	}
 	f.giveUpLocksIfLost()
-	m := f.manager
-	m.mutex.Lock()
-	holders := m.holders.listHolders()
-	m.mutex.Unlock()
-	holders = slices.DeleteFunc(holders, func(holder *lockHolder) bool {
+	f.manager.markLocks(isReported, func(holder *lockHolder) bool {
 		relation, _ := f.getRelation(holder, holder.releaser.Load())
-		return relation == OtherWriter
+		return relation != OtherWriter
 	})
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, holder := range holders {
-		holder.drops = append(slices.DeleteFunc(holder.drops, func(isReported func() bool) bool { return isReported() }), isReported)
-	}
 }
 
 // RestoreDrop is RecordDrop for a decoded descriptor whose changes were dropped. The handover format does not say
 // under which locks they were made, so it applies to each one that the descriptor's opener may rely on.
 func (m *Manager) RestoreDrop(openerThreadID uint32, isReported func() bool) {
 	opener := m.processes.getProcess(openerThreadID)
+	m.markLocks(isReported, func(holder *lockHolder) bool { return !opener.isUnrelatedTo([]Locker{holder.Locker}) })
+}
+
+// markLocks marks the locks of each holder for which isAffected, which may read /proc, returns true.
+func (m *Manager) markLocks(isReported func() bool, isAffected func(*lockHolder) bool) {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, holder := range m.holders.listHolders() {
-		if !opener.isUnrelatedTo([]Locker{holder.Locker}) {
-			holder.drops = append(holder.drops, isReported)
-		}
+	locks := make(map[*lockedFile][]lockRange, len(m.files))
+	for _, f := range m.files {
+		locks[f] = slices.Clone(f.locks)
+	}
+	m.mutex.Unlock()
+	for f, ranges := range locks {
+		m.addDrop(f, droppedWrite{slices.DeleteFunc(ranges, func(held lockRange) bool { return !isAffected(held.holder) }), isReported})
 	}
 }
 
-// transferDrops passes the drops of the holders in previous that granted has replaced to its holder. It requires Manager.mutex.
-func transferDrops(previous []lockRange, granted *lockRange) {
-	for _, held := range previous {
-		if replaced := held.holder; replaced.rangeCount == 0 && held.hasSameOwner(granted) {
-			granted.holder.drops, replaced.drops = append(granted.holder.drops, replaced.drops...), nil
+func (m *Manager) addDrop(f *lockedFile, added droppedWrite) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	f.drops = slices.DeleteFunc(append(f.drops, added), droppedWrite.isVoid)
+}
+
+func (d droppedWrite) isVoid() bool { return len(d.ranges) == 0 || d.isReported() }
+
+// endMarks follows the application of events to the locks of f. It requires f.mutex.
+func (m *Manager) endMarks(f *lockedFile, events []closeEvent) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, event := range events {
+		for index := range f.drops {
+			drop := &f.drops[index]
+			if event.isFailedBy(drop) {
+				event.hasEndedMark.Store(true)
+			}
+			drop.ranges = event.applyTo(drop.ranges)
 		}
+		f.drops = slices.DeleteFunc(f.drops, droppedWrite.isVoid)
 	}
 }
 
-// takeUnreportedDrops reports whether event, an unlock of a range of locks, must fail for a call of RecordDrop.
-func (m *Manager) takeUnreportedDrops(locks []lockRange, event closeEvent) (isFound bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, held := range locks {
-		if holder := held.holder; holder.descriptor == event.descriptor || held.hasSameOwner(event.unlocked) {
-			isFound = isFound || slices.ContainsFunc(holder.drops, func(isReported func() bool) bool { return !isReported() })
-			holder.drops = nil
-		}
+// isFailedBy reports whether e is an unlock that must fail for drop.
+func (e closeEvent) isFailedBy(drop *droppedWrite) bool {
+	if e.unlocked == nil || drop.isVoid() {
+		return false
 	}
-	return isFound
+	isOwn := func(marked lockRange) bool {
+		return marked.owner == e.unlocked.owner && marked.isFlock == e.unlocked.isFlock
+	}
+	if CanDeferUnlockError(e.unlocked.start) && slices.ContainsFunc(e.applyTo(drop.ranges), isOwn) {
+		return false
+	}
+	return slices.ContainsFunc(drop.ranges, func(marked lockRange) bool { return isOwn(marked) && marked.overlaps(e.unlocked) })
 }

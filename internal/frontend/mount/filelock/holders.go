@@ -26,10 +26,6 @@ type lockHolder struct {
 	session, formerSession *session
 	// releaser has made the latest unlock or close of descriptor. The kernel does not say who makes the last close.
 	releaser atomic.Pointer[process]
-	// dropCause is set if a release has dropped writes, until an unlock has reported that.
-	dropCause atomic.Pointer[error]
-	// drops has the arguments of Fence.RecordDrop since the latest unlock. Manager.mutex guards it.
-	drops []func() bool
 	// isClosed says that the last close has happened. lockedFile.mutex guards it.
 	isClosed bool
 	// isOfFormerMount says that the descriptor is on another device, whose file of records names the lock.
@@ -54,13 +50,9 @@ func (m *Manager) setLocks(f *lockedFile, locks []lockRange) {
 	f.closes.removeUnusedWatches(locks)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	grantedIndex := slices.IndexFunc(locks, func(held lockRange) bool { return held.holder.rangeCount == 0 })
 	m.holders.addHolders(locks, f.session)
 	for _, held := range f.locks {
 		m.holders.removeHolderRange(held.holder)
-	}
-	if grantedIndex >= 0 {
-		transferDrops(f.locks, &locks[grantedIndex])
 	}
 	recordLocks(f.locks, locks)
 	close(f.changed)

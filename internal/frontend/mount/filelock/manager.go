@@ -46,6 +46,8 @@ type lockedFile struct {
 	hasUnpublishedRelease atomic.Bool
 	// releasedLockers describes those locks, unless a predecessor has freed one. Manager.mutex guards it.
 	releasedLockers map[Locker]bool
+	// Manager.mutex guards drops.
+	drops []droppedWrite
 
 	mutex *semaphore.Weighted
 	// Changes of session, directory and locks also require Manager.mutex.
@@ -451,9 +453,11 @@ func (m *Manager) reduceLocks(w waiter, f *lockedFile, remaining []lockRange) er
 
 // unlockRange removes a range of its owner, whichever session it was taken in.
 func unlockRange(locks []lockRange, removed lockRange) []lockRange {
-	for _, held := range locks {
-		removed.sessionID = held.sessionID
-		locks = removeRange(locks, &removed)
+	for index, held := range locks {
+		if index == 0 || held.sessionID != removed.sessionID {
+			removed.sessionID = held.sessionID
+			locks = removeRange(locks, &removed)
+		}
 	}
 	return locks
 }

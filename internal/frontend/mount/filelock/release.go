@@ -84,7 +84,7 @@ func (m *Manager) commitHolderWrites(w waiter, f *lockedFile, remaining []lockRa
 			continue
 		}
 		release.ProcessID, release.IsExclusive, release.Relation = held.holder.ProcessID, held.isExclusive, HolderWriter
-		release.OnDrop = func(cause error) { held.holder.dropCause.Store(&cause) }
+		release.OnDrop = func() { m.addDrop(f, droppedWrite{[]lockRange{held}, func() bool { return false }}) }
 		if err := held.holder.descriptor.CommitWrites(w, release); err != nil {
 			return err
 		}

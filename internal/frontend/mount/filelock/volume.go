@@ -46,8 +46,8 @@ type Release struct {
 	// StartedAt is a clock time.
 	StartedAt time.Duration
 	Relation  Relation
-	// OnDrop, unless it is nil, gets the cause if a Writer that is no OtherWriter drops its changes.
-	OnDrop func(cause error)
+	// OnDrop, unless it is nil, is called if a Writer that is no OtherWriter drops its changes.
+	OnDrop func()
 }
 
 // Relation says who has made the changes that a Writer buffers.

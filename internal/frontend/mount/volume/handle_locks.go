@@ -150,7 +150,7 @@ func (f *File) CommitWrites(w waiter, release filelock.Release) error {
 	defer f.mutex.Unlock()
 	if !f.IsUnlinked() && (release.Relation == filelock.HolderWriter || !f.sharesRewriteOfOther(release.ProcessID)) {
 		if err := f.commit(w); err != nil && release.OnDrop != nil {
-			release.OnDrop(err)
+			release.OnDrop()
 		}
 	}
 	return nil

@@ -295,16 +295,17 @@ func (d *LostDescriptor) Sync(*request) error {
 // Unlock serves a lock request of type F_UNLCK. It ends the fence once none of the lost locks remains, also if it returns an error.
 func (d *LostDescriptor) Unlock(input *fuse.LkIn) (err error) {
 	d.volume.mutex.Lock()
-	if d.hasDroppedWrites && d.locks.RangeCount > 0 && filelock.CanReportLostWrites(input.Lk.Start) {
+	hadLocks := d.locks.RangeCount > 0
+	d.locks.RemoveRange(input)
+	hasLocks := d.locks.RangeCount > 0
+	if d.hasDroppedWrites && hadLocks && (!hasLocks || !filelock.CanDeferUnlockError(input.Lk.Start)) {
 		err = unix.EIO
 	}
-	d.locks.RemoveRange(input)
 	if d.record != nil {
 		d.record.locks = d.locks
 		// Without locks, the next worker would continue the descriptor.
 		d.record.isDirty.Store(true)
 	}
-	hasLocks := d.locks.RangeCount > 0
 	d.volume.mutex.Unlock()
 	if !hasLocks {
 		d.removeFence()
