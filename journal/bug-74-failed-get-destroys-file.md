@@ -8,5 +8,4 @@
 - **Tests:** `TestOutputFileChangesOnlyOnSuccess`, `TestCancellationInterruptsBlockedInput`.
 - **Scripts:** `get_failure_truncates_target`.
 - **Cost:** Disk space for both versions.
-- **Not solved:** A file that a rename cannot replace (hard links, a mount point, another owner, a read-only directory) is
-  overwritten from the complete temporary file, so a local write error can still damage it.
+- **Later:** [A file that a rename cannot replace](bug-get-damages-file-on-full-disk.md) survives a lack of space too.

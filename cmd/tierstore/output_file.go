@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"maps"
@@ -65,10 +66,7 @@ func writeOutputFile(ctx context.Context, path string, content io.Reader) error 
 		}
 		defer pending.File.Close()
 	}
-	if _, err := pending.Seek(0, io.SeekStart); err != nil {
-		return err
-	}
-	return overwriteFile(path, pending)
+	return overwriteFile(path, pending.File)
 }
 
 // haveSameExtendedAttributes also compares the ACLs and security labels. It returns false if it cannot read one.
@@ -121,11 +119,43 @@ func writeSpecialFile(ctx context.Context, path string, content io.Reader) error
 	return cmp.Or(err, file.Close())
 }
 
-func overwriteFile(path string, content io.Reader) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
+// overwriteFile gives path the content of source in place. It changes no byte of path before it has the space for all of them.
+func overwriteFile(path string, source *os.File) (err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, content)
-	return cmp.Or(err, file.Close())
+	defer func() { err = cmp.Or(err, file.Close()) }()
+	oldInfo, oldErr := file.Stat()
+	newInfo, newErr := source.Stat()
+	if err := cmp.Or(oldErr, newErr); err != nil {
+		return err
+	}
+	copyRange := func(start, end int64) error {
+		_, err := io.Copy(io.NewOffsetWriter(file, start), io.NewSectionReader(source, start, end-start))
+		return err
+	}
+	sharedSize := min(oldInfo.Size(), newInfo.Size())
+	if sharedSize > 0 {
+		// This fills the holes of a sparse file, where the file system can.
+		if err := unix.Fallocate(int(file.Fd()), 0, 0, sharedSize); errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
+			return &fs.PathError{Op: "allocate", Path: path, Err: err}
+		}
+	}
+	err = copyRange(sharedSize, newInfo.Size())
+	if err == nil && 0 < sharedSize && sharedSize < newInfo.Size() {
+		// A network file system reports a lack of space only now.
+		err = file.Sync()
+	}
+	if err != nil {
+		return errors.Join(err, file.Truncate(oldInfo.Size()))
+	}
+	err = copyRange(0, sharedSize)
+	if err == nil {
+		err = file.Truncate(newInfo.Size())
+	}
+	if err != nil {
+		return fmt.Errorf("%q cannot be replaced by a rename, and may be partly overwritten: %w", path, err)
+	}
+	return nil
 }
