@@ -171,13 +171,24 @@ func (c *Client) Delete(ctx context.Context, key string) (Version, error) {
 // source has no mode, an existing destination keeps its mode and owner, and a new one
 // gets those that source inherits.
 func (c *Client) Copy(ctx context.Context, source, destination string) (Version, error) {
-	return c.deriveObject(ctx, source, destination, func(tx *Tx, info Info) (err error) {
+	return c.CopyIf(ctx, source, destination, func() ([]Condition, error) { return nil, nil })
+}
+
+// CopyIf is Copy with conditions. It calls getConditions again after each conflict.
+func (c *Client) CopyIf(ctx context.Context, source, destination string, getConditions func() ([]Condition, error)) (Version, error) {
+	return c.deriveObject(ctx, source, destination, func(tx *Tx, info Info) error {
+		conditions, err := getConditions()
+		if err != nil {
+			return err
+		}
+		tx.Require(conditions...)
 		mask := info.GetCopyMask()
+		var replaced Info
 		if info.Mode == 0 {
 			mask &^= object.SetAccess
-			_, err = tx.Stat(ctx, destination)
+			replaced, err = tx.Stat(ctx, destination)
 		}
-		if errors.Is(err, ErrNotFound) {
+		if errors.Is(err, ErrNotFound) || err == nil && !replaced.PassesOnAccess() {
 			err = c.keepInheritedAccess(ctx, source, destination, &info.Attributes)
 		}
 		tx.Apply(Put(destination, CopyOf(source, info)).WithAttributes(namespace.RemoveMark(info.Attributes), mask))

@@ -48,6 +48,9 @@ func isSpecialFile(mode uint32) bool {
 	return fileType != 0 && fileType != modeRegular && fileType != modeDirectory
 }
 
+// PassesOnAccess reports whether a Put over an object with these attributes can keep its mode and owner.
+func (a *Attributes) PassesOnAccess() bool { return !isSpecialFile(a.Mode) }
+
 // IgnoresPrevious reports whether m is a Put that keeps nothing of any existing object.
 func (m *Mutation) IgnoresPrevious() bool {
 	if m.Kind != Put || m.Overwrite == KeepAttributes {
@@ -58,7 +61,7 @@ func (m *Mutation) IgnoresPrevious() bool {
 
 // keepAccess applies the rule KeepAccess to created, which mutation puts in place of previous.
 func keepAccess(created, previous *Info, mutation *Mutation) {
-	if mutation.IgnoresPrevious() || isSpecialFile(previous.Mode) {
+	if mutation.IgnoresPrevious() || !previous.PassesOnAccess() {
 		return
 	}
 	mode := previous.Mode

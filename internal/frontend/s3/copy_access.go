@@ -27,17 +27,18 @@ func (r *request) getPrivateAccess(source *clientcore.Object) (clientcore.Attrib
 
 // planCopyAccess returns the owner and mode for the request's object, given getPrivateAccess of
 // its source, and the conditions under which they apply. A new file stays as private as its
-// source, and an existing one keeps its own.
+// source, and so does one that replaces a special file. Any other keeps its own.
 func (r *request) planCopyAccess(access clientcore.Attributes) (clientcore.Attributes, []clientcore.Condition, error) {
 	key := r.getStoreKey()
 	if access.Mode == 0 || object.IsDirectory(key) {
 		return clientcore.Attributes{}, nil, nil
 	}
-	_, err := r.store.Stat(r.Context(), key)
-	if errors.Is(err, clientcore.ErrNotFound) {
-		return access, []clientcore.Condition{clientcore.IfAbsent(key)}, nil
+	replaced, err := r.store.Stat(r.Context(), key)
+	if errors.Is(err, clientcore.ErrNotFound) || err == nil && !replaced.PassesOnAccess() {
+		return access, []clientcore.Condition{clientcore.IfVersion(key, replaced.Version)}, nil
 	}
-	return clientcore.Attributes{}, []clientcore.Condition{clientcore.IfExists(key)}, err
+	// A Put of a special file changes the FileID.
+	return clientcore.Attributes{}, []clientcore.Condition{clientcore.IfFileID(key, replaced.FileID)}, err
 }
 
 func getAccess(info *clientcore.Info) clientcore.Attributes {
