@@ -7,5 +7,5 @@
   the destination or the source has already passes.
 - **Test.** `TestCopyCreatesNoFileAndDirectoryOfOneName`.
 - **Cost.** One or two reads for each key.
-- **Limits.** The check is a read, so a directory that is created during the command can still be hidden. `put FILE/x` stays allowed,
+- **Limits.** The check was a read, and is now [also a condition](bug-put-hides-concurrent-directory.md). `put FILE/x` stays allowed,
   as in S3 and the Go client: it hides nothing that existed.

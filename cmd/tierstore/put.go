@@ -53,10 +53,7 @@ func newPutCommand() *cobra.Command {
 				return cmp.Or(err, fmt.Errorf("key %q is a directory, which has no content; add the file's name: %w", key, clientcore.ErrInvalid))
 			}
 		}
-		exists, err := treecopy.CheckCollision(command.Context(), store, key)
-		if err == nil && !exists {
-			err = treecopy.CheckAncestors(command.Context(), store, key)
-		}
+		guard, err := treecopy.NewCollisionGuard(command.Context(), store, key)
 		if err != nil {
 			return err
 		}
@@ -74,11 +71,7 @@ func newPutCommand() *cobra.Command {
 		if command.Flags().Changed("if-version") {
 			transaction.Conditions = []clientcore.Condition{clientcore.IfVersion(key, clientcore.Version(*version))}
 		}
-		var result clientcore.CommitResult
-		err = clientcore.RetryOverloaded(command.Context(), func() (err error) {
-			result, err = store.Commit(command.Context(), transaction)
-			return err
-		})
+		result, err := guard.Commit(command.Context(), transaction)
 		if err != nil {
 			return err
 		}

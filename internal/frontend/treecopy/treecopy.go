@@ -4,7 +4,6 @@ package treecopy
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"path"
@@ -121,7 +120,7 @@ func (j *Job) MeasureSource(ctx context.Context) (size int64, err error) {
 
 // startWrite runs write, which creates key, once the directory of key has been written.
 // Otherwise that directory would exist without its mode. Keys must come depth first.
-func (j *Job) startWrite(ctx context.Context, key string, write func(exists bool) error) {
+func (j *Job) startWrite(ctx context.Context, key string, write func(*CollisionGuard) error) {
 	j.directories = slices.DeleteFunc(j.directories, func(directory startedWrite) bool {
 		return !strings.HasPrefix(key, directory.key)
 	})
@@ -143,16 +142,17 @@ func (j *Job) startWrite(ctx context.Context, key string, write func(exists bool
 		}
 		j.writeSlots <- struct{}{}
 		defer func() { <-j.writeSlots }()
-		exists, err := CheckCollision(ctx, j.Client, key)
-		if errors.Is(err, clientcore.ErrInvalid) && j.isCollisionInSource(ctx, key) {
-			err = nil
+		guard := &CollisionGuard{
+			store: j.Client, key: key, checksAncestors: parent.committed == nil,
+			allowsCollision: func() bool { return j.isCollisionInSource(ctx, key) },
 		}
-		if err == nil && !exists && parent.committed == nil {
-			err = j.createParents(ctx, key)
+		err := guard.checkKeys(ctx)
+		if err == nil && !guard.exists && parent.committed == nil {
+			err = j.createParents(ctx, guard)
 		}
 		// A destination directory that exists only receives entries, and keeps its attributes.
-		if err == nil && (!exists || key != j.getDestinationPrefix()) {
-			err = write(exists)
+		if err == nil && (!guard.exists || key != j.getDestinationPrefix()) {
+			err = write(guard)
 		}
 		if err == nil {
 			close(started.committed)
@@ -161,9 +161,10 @@ func (j *Job) startWrite(ctx context.Context, key string, write func(exists bool
 	})
 }
 
-// createParents keeps the missing directories above key from getting its owner.
-func (j *Job) createParents(ctx context.Context, key string) error {
-	parent := object.GetParent(key)
+// createParents keeps the missing directories above the key of guard from getting its owner. If a condition
+// of guard has failed, it creates nothing, and the write of that key finds the cause.
+func (j *Job) createParents(ctx context.Context, guard *CollisionGuard) error {
+	parent := object.GetParent(guard.key)
 	if parent == "" {
 		return nil
 	}
@@ -171,7 +172,9 @@ func (j *Job) createParents(ctx context.Context, key string) error {
 	if exists, _ := hasKey(ctx, j.Client, parent); exists {
 		return nil
 	}
-	return clientcore.RetryOverloaded(ctx, func() error { return j.Client.CreateDirectory(ctx, parent, clientcore.Attributes{}) })
+	return clientcore.RetryOverloaded(ctx, func() error {
+		return j.Client.CreateDirectory(ctx, parent, clientcore.Attributes{}, guard.conditions...)
+	})
 }
 
 // getFileKey resolves a destination that names a directory.
@@ -201,20 +204,17 @@ func (j *Job) visitKeys(ctx context.Context, prefix string, visit func(name stri
 }
 
 func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
-	if err := CheckAncestors(ctx, j.Client, destination); err != nil {
-		return err
-	}
 	if !j.IsRecursive {
 		key := getFileKey(destination, source)
-		_, err := CheckCollision(ctx, j.Client, key)
+		guard, err := NewCollisionGuard(ctx, j.Client, key)
 		if err == nil {
 			_, err = j.Client.Stat(ctx, source)
 		}
 		if err == nil {
-			err = j.createParents(ctx, key)
+			err = j.createParents(ctx, guard)
 		}
 		if err == nil {
-			_, err = j.Client.Copy(ctx, source, key)
+			_, err = j.Client.CopyIf(ctx, source, key, guard.newConditionSource(ctx))
 		}
 		return err
 	}
@@ -235,16 +235,16 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 		if strings.HasPrefix(destination+name, source) {
 			return fmt.Errorf("key %q would be copied to %q, inside the source %q: %w", entry.Key, destination+name, source, clientcore.ErrInvalid)
 		}
-		j.startWrite(ctx, destination+name, func(exists bool) error {
+		j.startWrite(ctx, destination+name, func(guard *CollisionGuard) error {
 			defer j.AddCopied(entry.Size)
 			if object.IsDirectory(entry.Key) {
 				j.recordDirectoryTime(newCopiedDirectory(destination+name, &entry))
 			}
 			return clientcore.RetryOverloaded(ctx, func() error {
-				if exists && object.IsDirectory(entry.Key) {
-					return j.mergeDirectory(ctx, entry.Key, destination+name)
+				if guard.exists && object.IsDirectory(entry.Key) {
+					return j.mergeDirectory(ctx, entry.Key, guard)
 				}
-				_, err := j.Client.Copy(ctx, entry.Key, destination+name)
+				_, err := j.Client.CopyIf(ctx, entry.Key, guard.key, guard.newConditionSource(ctx))
 				return err
 			})
 		})
@@ -253,8 +253,14 @@ func (j *Job) copyKeys(ctx context.Context, source, destination string) error {
 }
 
 // mergeDirectory is Client.Copy onto a directory that keeps its FileID and its other extended attributes.
-func (j *Job) mergeDirectory(ctx context.Context, source, destination string) error {
+func (j *Job) mergeDirectory(ctx context.Context, source string, guard *CollisionGuard) error {
+	getConditions := guard.newConditionSource(ctx)
 	_, err := j.Client.Update(ctx, func(tx *clientcore.Tx) error {
+		conditions, err := getConditions()
+		if err != nil {
+			return err
+		}
+		tx.Require(conditions...)
 		info, err := tx.Stat(ctx, source)
 		if err != nil {
 			return err
@@ -263,7 +269,7 @@ func (j *Job) mergeDirectory(ctx context.Context, source, destination string) er
 		if info.Mode == 0 {
 			mask &^= object.SetAccess
 		}
-		tx.Apply(newDirectoryMerge(destination, clientcore.CopyOf(source, info), info.Attributes, mask))
+		tx.Apply(newDirectoryMerge(guard.key, clientcore.CopyOf(source, info), info.Attributes, mask))
 		return nil
 	})
 	return err

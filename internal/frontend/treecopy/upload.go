@@ -9,17 +9,15 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 )
 
 func (j *Job) upload(ctx context.Context, source, destination string) error {
-	if err := CheckAncestors(ctx, j.Client, destination); err != nil {
-		return err
-	}
 	return j.visitFiles(ctx, source, destination, func(path, key string, info fs.FileInfo) {
-		j.startWrite(ctx, key, func(bool) error { return j.uploadFile(ctx, path, key, info) })
+		j.startWrite(ctx, key, func(guard *CollisionGuard) error { return j.uploadFile(ctx, path, guard, info) })
 	})
 }
 
@@ -78,7 +76,7 @@ func openContent(path string, info fs.FileInfo) (io.ReadCloser, error) {
 	}
 }
 
-func (j *Job) uploadFile(ctx context.Context, path, key string, info fs.FileInfo) error {
+func (j *Job) uploadFile(ctx context.Context, path string, guard *CollisionGuard, info fs.FileInfo) error {
 	content, err := openContent(path, info)
 	if err != nil {
 		return err
@@ -93,18 +91,17 @@ func (j *Job) uploadFile(ctx context.Context, path, key string, info fs.FileInfo
 	if err != nil {
 		return fmt.Errorf("upload %q: %w", path, err)
 	}
-	attributes := clientcore.Attributes{ModifyTime: info.ModTime().UnixNano()}
+	// Sub clamps to the years 1678 to 2262, where UnixNano would overflow.
+	attributes := clientcore.Attributes{ModifyTime: int64(info.ModTime().Sub(time.Unix(0, 0)))}
 	if status, isUnix := info.Sys().(*syscall.Stat_t); isUnix {
 		attributes.Mode, attributes.UID, attributes.GID = status.Mode, status.Uid, status.Gid
 	}
 	const mask = object.SetAccess | clientcore.SetModifyTime
-	put := clientcore.Put(key, value).WithAttributes(attributes, mask)
+	put := clientcore.Put(guard.key, value).WithAttributes(attributes, mask)
 	if info.IsDir() {
-		put = newDirectoryMerge(key, value, attributes, mask)
-		j.recordDirectoryTime(copiedDirectory{destination: key, modifyTime: attributes.ModifyTime})
+		put = newDirectoryMerge(guard.key, value, attributes, mask)
+		j.recordDirectoryTime(copiedDirectory{destination: guard.key, modifyTime: attributes.ModifyTime})
 	}
-	return clientcore.RetryOverloaded(ctx, func() error {
-		_, err := j.Client.Apply(ctx, put)
-		return err
-	})
+	_, err = guard.Commit(ctx, clientcore.Transaction{Mutations: []clientcore.Mutation{put}})
+	return err
 }
