@@ -213,7 +213,9 @@ func (s *controllerService) deleteContent(ctx context.Context, volumeID string, 
 		}
 		transaction := clientcore.Transaction{Conditions: []clientcore.Condition{isSameRecord, isSameDirectory}}
 		for _, entry := range page.Entries {
-			if entry.Key != directory.Key {
+			// A directory that continues on the next page keeps its marker until a later pass.
+			isContinued := page.HasMore && object.IsDirectory(entry.Key) && strings.HasPrefix(page.Entries[len(page.Entries)-1].Key, entry.Key)
+			if entry.Key != directory.Key && !isContinued {
 				transaction.Mutations = append(transaction.Mutations, clientcore.Delete(entry.Key))
 			}
 		}
