@@ -15,4 +15,4 @@
 - **Cost:** Such values need V4.
 - **Not solved:** The endpoint accepts one parse of each V2 string, and cannot know which one the signer meant. If an application
   presigns the file name `a&response-content-type=b`, or metadata with a line feed, that URL is refused, but its signature is also
-  that of the two separate values, for the same key and method.
+  that of the two separate values, for the same key and method. [A later fix](bug-v2-signature-authorizes-copy.md) excludes a copy.

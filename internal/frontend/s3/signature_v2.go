@@ -44,8 +44,14 @@ func (r *request) verifyPresignedV2(secret string, now time.Time) error {
 		}
 	}
 	text := r.Method + "\n" + r.Header.Get("Content-Md5") + "\n" + r.Header.Get("Content-Type") + "\n" + r.query.Get("Expires") + "\n"
+	previousName := ""
 	for _, name := range slices.SortedFunc(maps.Keys(r.Header), compareLowerCase) {
 		if strings.HasPrefix(name, "X-Amz-") {
+			// The signer may have meant this line as a part of the previous value, and not as access to another key.
+			if name == copySourceHeader && previousName != "" {
+				return newError(codeAccessDenied, "in Signature V2, x-amz-copy-source is the same as a part of %s; presign with Signature V4", strings.ToLower(previousName))
+			}
+			previousName = name
 			text += strings.ToLower(name) + ":" + strings.Join(r.Header[name], ",") + "\n"
 		}
 	}
