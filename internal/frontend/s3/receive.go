@@ -94,7 +94,12 @@ func (r *request) receiveContent(defaultAlgorithmName string, checkDestination f
 			value, err = r.uploadBody(b)
 		}
 	}
-	return value, s3record.Record{ETag: hex.EncodeToString(b.md5Hash.Sum(nil)), Checksum: b.checksum}, err
+	return value, b.getRecord(), err
+}
+
+// getRecord describes a body that has been read to its end.
+func (b *body) getRecord() s3record.Record {
+	return s3record.Record{ETag: hex.EncodeToString(b.md5Hash.Sum(nil)), Checksum: b.checksum}
 }
 
 func (r *request) uploadBody(b *body) (clientcore.Value, error) {

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -210,13 +211,16 @@ func (r *request) uploadPart() error {
 		}
 		return r.writeCopyResult("CopyPartResult")
 	}
-	u, err := r.readUploadOfPart()
-	if err != nil {
-		return err
-	}
 	// The API specifies for UploadPart that a checksum's value overrides the name of an algorithm.
 	if declared, _ := parseChecksumHeader(r.Header); declared.Value != "" { // receiveContent reports the error.
 		r.Header.Del(sdkChecksumAlgorithmHeader)
+	}
+	u, err := r.readUploadOfPart()
+	if err != nil {
+		if err := r.resolveRefusal(err); err != nil {
+			return err
+		}
+		return r.repeatPartResponse()
 	}
 	value, record, err := r.receiveContent(u.checksumAlgorithmName, func() error { return nil })
 	if err != nil {
@@ -230,6 +234,18 @@ func (r *request) uploadPart() error {
 		return err
 	}
 	return r.writeStoredContentHeaders(&record)
+}
+
+// repeatPartResponse answers the retry of a part that was stored before its upload ended.
+func (r *request) repeatPartResponse() error {
+	b, err := r.openBody(true, r.receipt.Checksum.AlgorithmName)
+	if err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, b); err != nil {
+		return err
+	}
+	return r.writeStoredContentHeaders(new(b.getRecord()))
 }
 
 // commitPart never leaves a part behind an upload that has ended.
