@@ -7,6 +7,4 @@
   Host names are compared without letter case or a final dot.
 - **Tests:** `TestUploadIsNeverTakenForCreateBucket`, `TestDomainIgnoresLetterCase`.
 - **Scripts:** `s3_put_to_bucket_drops_body`.
-- **Not solved:** Without `domain`, a virtual-hosted request whose key starts with the name of an existing bucket, or an empty
-  upload without any such header, is the same bytes as a valid path-style request. Refusing host names that start with a bucket's
-  name was rejected: creating the bucket `s3` would stop all writes at `s3.example.com`.
+- **Later:** [A key that starts with the name of a bucket](bug-virtual-hosted-upload-lands-elsewhere.md) is refused too.

@@ -78,6 +78,7 @@ func (r *request) verifyAccessKey(verify func(*cachedAccessKey) error) error {
 		return err
 	}
 	r.access, r.clientName, r.accessKeyID = accessKey.Access, accessKey.Name, accessKey.ID
+	r.uncheckedHostBuckets = r.getHostBuckets()
 	if isCached {
 		r.unconfirmedKey = accessKey
 	}
@@ -101,23 +102,32 @@ func (r *request) readWithAccessKey(readRequest clientcore.ReadRequest) (clientc
 	return objects[0], nil
 }
 
+// readAndConfirm also refuses a request whose host names a bucket.
 func (r *request) readAndConfirm(readRequests ...clientcore.ReadRequest) ([]clientcore.Object, error) {
-	accessKey := r.unconfirmedKey
-	if accessKey == nil {
-		return r.store.ReadMany(r.Context(), readRequests...)
+	accessKey, hostBucketsIndex := r.unconfirmedKey, len(readRequests)
+	for _, bucket := range r.uncheckedHostBuckets {
+		readRequests = append(readRequests, clientcore.ReadRequest{Key: bucket + "/"})
 	}
-	objects, err := r.store.ReadMany(r.Context(), append(readRequests, clientcore.ReadRequest{Key: accessKeyPrefix + accessKey.ID})...)
+	if accessKey != nil {
+		readRequests = append(readRequests, clientcore.ReadRequest{Key: accessKeyPrefix + accessKey.ID})
+	}
+	objects, err := r.store.ReadMany(r.Context(), readRequests...)
 	if err != nil {
 		return nil, err
 	}
-	if version := objects[len(readRequests)].Version; version != accessKey.version {
+	if accessKey != nil && objects[len(objects)-1].Version != accessKey.version {
 		r.accessKeys.Invalidate(accessKey.ID)
-		if version != 0 {
+		if objects[len(objects)-1].Exists() {
 			return nil, newError(codeServiceUnavailable, "the access key has just been restored; repeat the request")
 		}
 		return nil, errInvalidAccessKey
 	}
-	r.unconfirmedKey = nil
+	for index, bucket := range r.uncheckedHostBuckets {
+		if objects[hostBucketsIndex+index].Exists() {
+			return nil, r.newAmbiguousHostError(bucket)
+		}
+	}
+	r.unconfirmedKey, r.uncheckedHostBuckets = nil, nil
 	return objects, nil
 }
 

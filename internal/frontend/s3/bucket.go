@@ -11,7 +11,9 @@ import (
 	"slices"
 	"strings"
 
+	"tierstore.example/tierstore/internal/base/conflict"
 	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/namespace"
 )
 
 const (
@@ -103,16 +105,16 @@ func (r *request) listBuckets() error {
 // createBucket succeeds without a change if the bucket exists, as in us-east-1.
 // Tools such as rclone call it before they upload, even with a restricted key.
 func (r *request) createBucket() error {
-	err := r.checkBucketExists(r.bucket)
-	isMissing := hasCode(err, codeNoSuchBucket)
+	marker, err := r.store.Stat(r.Context(), r.getBucketKey())
+	isMissing := errors.Is(err, clientcore.ErrNotFound)
 	if isMissing {
 		err = r.authorize(r.getBucketKey(), true)
 	}
 	if err == nil {
 		err = r.checkBucketConfiguration()
 	}
-	if err == nil && isMissing {
-		err = r.commitBucket()
+	if err == nil && (isMissing || namespace.IsMarkedDeleted(r.getBucketKey(), &marker) && r.authorize(r.getBucketKey(), true) == nil) {
+		err = conflict.Retry(r.Context(), r.commitBucket)
 	}
 	if err != nil {
 		return err
@@ -167,25 +169,43 @@ func (r *request) checkBucketConfiguration() error {
 	return nil
 }
 
+// commitBucket creates the bucket. One that another interface has marked as deleted loses the mark, or its last key would take it along.
 func (r *request) commitBucket() error {
-	if _, err := netip.ParseAddr(r.bucket); err == nil || len(r.bucket) < 3 || len(r.bucket) > 63 || !bucketNamePattern.MatchString(r.bucket) {
-		return newError(codeInvalidBucketName, "bucket name %q must be a DNS name of 3 to 63 lower-case characters", r.bucket)
-	}
 	bucketKey := r.getBucketKey()
-	var attributes clientcore.Attributes
-	err := r.store.InheritAccess(r.Context(), bucketKey, &attributes)
-	if err != nil {
+	marker, err := r.store.Stat(r.Context(), bucketKey)
+	var mutation clientcore.Mutation
+	switch {
+	case errors.Is(err, clientcore.ErrNotFound):
+		mutation, err = r.planNewBucket()
+	case namespace.IsMarkedDeleted(bucketKey, &marker):
+		removal := clientcore.ExtendedAttribute{Name: namespace.DeletedAttribute, Remove: true}
+		mutation = clientcore.SetAttributes(bucketKey, clientcore.Attributes{Extended: []clientcore.ExtendedAttribute{removal}}, 0)
+	default:
 		return err
 	}
-	attributes.Mode = cmp.Or(attributes.Mode, maxBucketMode) & maxBucketMode
-	_, err = r.commitWithReceipt(clientcore.Transaction{
-		Conditions: []clientcore.Condition{clientcore.IfAbsent(bucketKey)},
-		Mutations:  []clientcore.Mutation{clientcore.Put(bucketKey, clientcore.Value{}).WithAttributes(attributes, 0)},
-	})
-	if errors.Is(err, clientcore.ErrConflict) || errors.Is(err, errHasReceipt) {
+	if err == nil {
+		_, err = r.commitWithReceipt(clientcore.Transaction{
+			Conditions: []clientcore.Condition{clientcore.IfVersion(bucketKey, marker.Version)}, Mutations: []clientcore.Mutation{mutation},
+		})
+	}
+	if errors.Is(err, errHasReceipt) {
 		return nil
 	}
 	return err
+}
+
+func (r *request) planNewBucket() (clientcore.Mutation, error) {
+	if _, err := netip.ParseAddr(r.bucket); err == nil || len(r.bucket) < 3 || len(r.bucket) > maxBucketNameLength || !bucketNamePattern.MatchString(r.bucket) {
+		return clientcore.Mutation{}, newError(codeInvalidBucketName, "bucket name %q must be a DNS name of 3 to 63 lower-case characters", r.bucket)
+	}
+	if slices.Contains(r.getHostBuckets(), r.bucket) {
+		// The bucket would stop all requests to this host.
+		return clientcore.Mutation{}, r.newAmbiguousHostError(r.bucket)
+	}
+	var attributes clientcore.Attributes
+	err := r.store.InheritAccess(r.Context(), r.getBucketKey(), &attributes)
+	attributes.Mode = cmp.Or(attributes.Mode, maxBucketMode) & maxBucketMode
+	return clientcore.Put(r.getBucketKey(), clientcore.Value{}).WithAttributes(attributes, 0), err
 }
 
 func (r *request) headBucket() error {

@@ -30,6 +30,8 @@ type request struct {
 	clientName, accessKeyID string
 	// unconfirmedKey is set while the access key may have been revoked.
 	unconfirmedKey *cachedAccessKey
+	// uncheckedHostBuckets has the result of getHostBuckets until readAndConfirm has found them absent.
+	uncheckedHostBuckets []string
 	// uploader, if set, must stay open until the commit.
 	uploader *clientcore.Uploader
 	// One of form and formErr is set in a PostObject.
@@ -71,8 +73,7 @@ func (r *request) parseTarget() (err error) {
 	}
 	path := strings.TrimPrefix(r.URL.Path, "/")
 	if domain := r.settings.Domain; domain != "" {
-		hostname, _, _ := strings.Cut(r.Host, ":")
-		if bucket, found := strings.CutSuffix(normalizeHostname(hostname), "."+normalizeHostname(domain)); found {
+		if bucket, found := strings.CutSuffix(r.getHostname(), "."+normalizeHostname(domain)); found {
 			path = bucket + "/" + path
 		}
 	}
@@ -82,8 +83,6 @@ func (r *request) parseTarget() (err error) {
 	r.bucket, r.key, err = splitPath(path)
 	return err
 }
-
-func normalizeHostname(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
 
 func splitPath(path string) (bucket, key string, err error) {
 	bucket, key, _ = strings.Cut(unescapeKey(path), "/")
