@@ -295,22 +295,17 @@ func (d *WriteBuffer) awaitFlush(w waiter) error {
 	}
 }
 
-// flushUploader leaves the upload running if a request stops waiting, because that may be a reader's.
+// flushUploader leaves the upload running if w stops waiting, because that may be a reader or a write-back. The uploader
+// fails by itself once the store makes no progress, and a writer that gives up discards the buffer.
 func (d *WriteBuffer) flushUploader(w waiter) (clientcore.Value, error) {
-	if _, isRequest := w.(*request); !isRequest {
-		defer d.abortUploadWith(w)()
-		return d.Uploader.Flush()
-	}
 	var value clientcore.Value
 	var err error
 	uploader, done := d.Uploader, make(chan struct{})
 	d.flushDone = done
-	timeout := time.AfterFunc(d.store.Timeout, d.cancelUpload)
 	d.store.BackgroundMutex.RLock()
 	go func() {
 		defer d.store.BackgroundMutex.RUnlock()
 		defer close(done)
-		defer timeout.Stop()
 		value, err = uploader.Flush()
 	}()
 	if waitErr := d.awaitFlush(w); waitErr != nil {
