@@ -32,13 +32,14 @@ func (fs *fileSystem) cleanUp() {
 	v.Store.RunInBackground("hold unlinked files", v.Removed.HoldRemovedFiles)
 	v.Store.RunInBackground("delete unlinked files", v.Store.DeleteExpiredFiles)
 	if clock.Now() >= fs.cleanup.nextRenewalAt {
-		v.Store.RunInBackground("renew unlinked files", v.Removed.RenewUnlinkedFiles)
+		v.Removed.ScheduleRenewals()
 		if !fs.isReadOnly {
 			fs.cleanup.isMoveCleanupDue = true
 			v.Store.RunInBackground("delete the markers above lock tables", func(w waiter) error { return v.Store.Locks.DeleteMarkers(w) })
 		}
 		fs.cleanup.nextRenewalAt = clock.Now() + backend.RenewalInterval
 	}
+	v.Store.RunInBackground("renew unlinked files", v.Removed.RenewUnlinkedFiles)
 	if fs.cleanup.isMoveCleanupDue {
 		v.Store.RunInBackground("delete the move records of removed directories", func(w waiter) (err error) {
 			fs.cleanup.isMoveCleanupDue, err = v.Store.DeleteOrphanedDirectoryMoves(w)

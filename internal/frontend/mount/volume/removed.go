@@ -54,7 +54,7 @@ func (v *Volume) removeFile(r *request, target *fstree.Entry, rest clientcore.Tr
 	return err
 }
 
-// Each hold or renewal takes a commit, and all must fit in one timeout.
+// Each hold or renewal takes a commit.
 const maxParallelHolds = 64
 
 // holdTable keeps the removed files that the volume has open. Volume.mutex guards it.
@@ -62,6 +62,8 @@ type holdTable struct {
 	volume *Volume
 	// holds is indexed by the FileID.
 	holds map[uint64]*openFileReference
+	// renewals is the queue of RenewUnlinkedFiles. Only the mount's periodic check uses it, without the mutex.
+	renewals []*File
 }
 
 // openFileReference is a committed hold of this mount. addedAt is a clock time.
@@ -147,20 +149,4 @@ func (t *holdTable) releaseAllHolds(w waiter) error {
 		return nil
 	}
 	return err
-}
-
-// RenewUnlinkedFiles keeps the open files without a name from expiring.
-func (t *holdTable) RenewUnlinkedFiles(w waiter) error {
-	files := t.volume.GetOpenFiles()
-	failures := make([]error, len(files))
-	err := workerpool.ForEach(w.GetContext(), len(files), maxParallelHolds, func(ctx context.Context, index int) error {
-		known := files[index].getPublishedEntry()
-		if object.IsRemovedKey(known.Key) {
-			failures[index] = t.volume.Store.CommitHold(fstree.BackgroundTask{Ctx: ctx}, known.GetAddress(), false)
-		} else if known.IsUnlinked && known.Version != 0 {
-			_, failures[index] = t.volume.Store.Client.Apply(ctx, clientcore.SetAttributes(known.Key, clientcore.Attributes{}, 0))
-		}
-		return nil
-	})
-	return cmp.Or(err, cmp.Or(failures...))
 }

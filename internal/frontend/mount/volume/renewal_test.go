@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 
@@ -59,10 +60,45 @@ func TestUnlinkedFilesAreRenewedConcurrently(t *testing.T) {
 		arrivals.Store(at.Key, arrival)
 		cancellations.Store(at.Key, cancel)
 	}
+	v.Removed.ScheduleRenewals()
 	require.NoError(t, v.Removed.RenewUnlinkedFiles(fstree.BackgroundTask{Ctx: t.Context()}))
 	for key, version := range versions {
 		info, err := client.Stat(t.Context(), key)
 		require.NoError(t, err)
 		require.Greater(t, info.Version, version, "the version of %s", key)
+	}
+}
+
+func TestRenewalContinuesAfterItsTimeout(t *testing.T) {
+	client := clienttest.Start(t, clienttest.Options{}).NewClient(t, 0)
+	v := New(&backend.Store{Context: t.Context(), Client: &writebehind.Client{Client: client}, HolderID: 1})
+	var puts []clientcore.Mutation
+	var reads []clientcore.ReadRequest
+	for index := range maxRenewalsPerCheck + 1 {
+		key := fmt.Sprint(object.UnlinkedPrefix, index)
+		puts, reads = append(puts, clientcore.Put(key, clientcore.Bytes([]byte("x")))), append(reads, clientcore.ReadRequest{Key: key})
+	}
+	created, err := client.Commit(t.Context(), clientcore.Transaction{Mutations: puts})
+	require.NoError(t, err)
+	files, err := client.ReadMany(t.Context(), reads...)
+	require.NoError(t, err)
+	for index := range files {
+		f := v.shareFile(newCommittedFile(v, fstree.Address{Key: reads[index].Key, FileID: files[index].FileID}, &files[index].Info))
+		f.attachHandle(newHandle(0, 0))
+	}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	v.Removed.ScheduleRenewals()
+	require.Error(t, v.Removed.RenewUnlinkedFiles(fstree.BackgroundTask{Ctx: ended}))
+	v.Removed.ScheduleRenewals()
+	require.Len(t, v.Removed.renewals, len(files))
+	for range 2 {
+		require.NoError(t, v.Removed.RenewUnlinkedFiles(fstree.BackgroundTask{Ctx: t.Context()}))
+	}
+	require.Empty(t, v.Removed.renewals)
+	files, err = client.ReadMany(t.Context(), reads...)
+	require.NoError(t, err)
+	for index := range files {
+		require.Greater(t, files[index].Version, created.Version, "the version of %s", reads[index].Key)
 	}
 }
