@@ -7,6 +7,13 @@
 - **Cost.** One more commit after an unknown outcome.
 - **Rejected.** Waiting for the deadline would stop the file's writes for up to 20 s. A condition on the version would make writers of different ranges conflict.
 - **Second fix.** A handover cancels every undecided commit first, and fails if one remains at its pause (`TestLateCommitDoesNotOverwriteWriteAfterHandover`). That adds a commit for each to `upgrade-mount`.
-- **Why other mounts stay exposed** (`TestLateCommitDoesNotOverwriteWriteOfOtherMount`, expected to fail). A mount that gets no answer cannot cancel either, and nobody else knows the commit.
-  It could only withhold `EIO` for those 20 s, beyond its `--timeout`, and not even that from a caller that is killed or whose worker crashes.
-- **Limits.** Other mounts, a restarted worker, and commits under a lock do not cancel it. They have the documented 20 s, and a lock passes on only after its session is fenced.
+- **Third fix, for other mounts** (`TestLateCommitDoesNotOverwriteWriteOfOtherMount`). They cannot cancel a commit that they do not know. But a transaction's version never exceeds its deadline,
+  however late it commits. That was 15 s ahead, and the call failed after 10 s. The deadline of a change is now 0.25 s before the end of its call, and an unknown outcome is
+  not reported before that end. So whatever is written in response to the error has a later version. This assumes that the mount's estimate of log time is at most 0.25 s ahead of the leaders' clocks.
+- **Fourth fix, for a crash of the worker** (`TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfOtherMount`, `TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfNextWorker`). The ID and deadline of each attempt are
+  written to the descriptors' records before it is sent. The next worker cancels it before it reports the crash, and before its own next commit of the file.
+- **Cost of those two.** A commit must reach the log 0.25 s before the timeout, and none starts later. The first error after such a crash takes a commit, or up to `--timeout` in an outage. No format changes.
+- **Rejected for them.** `IfPrefixUnchanged` since a moment shortly after the submission would cover every case, but asks every partition. A condition of that kind on one key needs a new execution rule.
+  A short deadline for each attempt would also end the time in which its outcome can be learned, so that a failover would drop writes.
+- **Open.** The error comes before the deadline if the whole mount is killed (`TestCommitOfKilledMountDoesNotOverwriteLaterWrite`, expected to fail), a signal ends the call, or the call has timed out behind a commit that began after it.
+  The commit can then follow a later write for up to `--timeout`. A killed mount cannot delay `ENOTCONN`, so only that new execution rule would close the first case.

@@ -57,6 +57,7 @@ func (c *Client) commitRequest(ctx context.Context, request clientwire.CommitReq
 		}
 		mayRetry = mayRetry && (retryCount == 1 || !errors.Is(err, ErrTooLarge))
 		if delay := getBackoffDelay(retryCount); !mayRetry || delay > time.Until(deadline) || clock.Sleep(ctx, delay) != nil {
+			getCommitControl(ctx).delayUnknownOutcome(ctx, err, deadline)
 			return CommitResult{}, fmt.Errorf("commit: %w", markUndecided(&request, err))
 		}
 	}
@@ -106,7 +107,11 @@ func (c *Client) submitTransaction(ctx context.Context, request *clientwire.Comm
 	if err != nil {
 		return object.Outcome{}, false, err
 	}
-	request.ID, request.Deadline = object.NewTransactionID(), now.Add(clientwire.TransactionLifetime-age)
+	submission, err := getCommitControl(ctx).newSubmission(now, clientwire.TransactionLifetime-age, deadline)
+	if err != nil {
+		return object.Outcome{}, false, err
+	}
+	request.ID, request.Deadline = submission.id, submission.deadline
 	var reply clientwire.CommitReply
 	commit := call{
 		method: transport.MethodClientCommit, traffic: trafficCommit, request: request, reply: &reply, deadline: deadline, isCommit: true,

@@ -9,7 +9,6 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // readAfterLateCommit fails a write of "Ada" with an unknown outcome, and writes "Bob" through the result of getWriter.
@@ -43,5 +42,5 @@ func TestLateCommitDoesNotOverwriteWriteOfOtherMount(t *testing.T) {
 	content := readAfterLateCommit(t, func(_ *testMount, cluster *clienttest.Cluster) *testMount {
 		return startMount(t, cluster.WriteConfig(1))
 	})
-	expectedfailure.Run(t, "A write that failed with EIO overwrites a later one", func(t require.TestingT) { require.Equal(t, "Bob", content) })
+	require.Equal(t, "Bob", content)
 }

@@ -97,13 +97,20 @@ func (s *Store) CommitForCaller(r *request, transaction clientcore.Transaction) 
 
 // CommitFenced commits transaction under the lock session of fence, which may be nil, and after any undecided commit of its keys.
 func (s *Store) CommitFenced(w waiter, transaction clientcore.Transaction, fence *filelock.Fence) (clientcore.CommitResult, error) {
+	return s.CommitObserved(w, transaction, fence, nil)
+}
+
+// CommitObserved is CommitFenced with a clientcore.CommitControl.OnSubmit. A commit that write-behind queues does not call that.
+func (s *Store) CommitObserved(
+	w waiter, transaction clientcore.Transaction, fence *filelock.Fence, onSubmit func(clientcore.Submission),
+) (clientcore.CommitResult, error) {
 	targets := GetCommitTargets(transaction.Mutations)
 	if err := s.CancelUndecidedCommits(w, targets...); err != nil {
 		return clientcore.CommitResult{}, err
 	}
 	transaction.Conditions = append(slices.Clip(transaction.Conditions), s.RequireRoot(transaction.Mutations)...)
 	result, err := s.Locks.CommitFenced(w, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
-		return s.commitChange(w, transaction)
+		return s.commitChange(w, transaction, onSubmit)
 	})
 	s.Undecided.RecordCommit(err, targets...)
 	return result, s.ExplainRootConflict(w, err)

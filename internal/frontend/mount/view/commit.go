@@ -71,7 +71,7 @@ func (t *Transaction) commitFenced(
 			return clientcore.CommitResult{}, clientcore.ErrConflict
 		}
 		isSubmitted = true
-		return t.volume.Store.Client.CommitChange(r.GetContext(), transaction, submit)
+		return t.volume.Store.Client.CommitChange(backend.GetChangeContext(r, nil), transaction, submit)
 	})
 	return result, unreserved, err
 }

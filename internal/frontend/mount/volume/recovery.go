@@ -6,11 +6,13 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
@@ -37,6 +39,8 @@ type descriptorRecord struct {
 	mayHaveApplied atomic.Bool
 	// hasDroppedWrites is that of a LostDescriptor.
 	hasDroppedWrites bool
+	// attempt is zero unless a commit of the descriptor's changes may still apply.
+	attempt          clientcore.Submission
 	locks            filelock.Record
 	nodeID, fileID   uint64
 	pass             readpass.Record
@@ -68,7 +72,7 @@ func (d *descriptorRecords) allocate() (record *descriptorRecord) {
 func (d *descriptorRecords) release(record *descriptorRecord) {
 	if record != nil {
 		record.handleID.Store(0)
-		record.hasDroppedWrites = false
+		record.hasDroppedWrites, record.attempt = false, clientcore.Submission{}
 		d.free = append(d.free, record)
 	}
 }
@@ -190,6 +194,7 @@ func restoreDescriptor(v *Volume, nodes *kernelcache.Table, record *descriptorRe
 	restore := func(opened fstree.Descriptor) *kernelcache.Node {
 		return nodes.RestoreFile(record.handleID.Load(), record.nodeID, at, record.flags, opened)
 	}
+	v.restoreAttempt(record, at)
 	hasLocks := record.locks.RangeCount > 0
 	record.hasDroppedWrites = record.hasDroppedWrites || hasLocks && hasLostChanges
 	// The crash may have interrupted a synchronous write, which its caller must not repeat as if it had failed.
@@ -221,6 +226,8 @@ type LostDescriptor struct {
 	fileID         uint64
 	openerThreadID uint32
 	removeFence    func()
+	// restoredAt is a clock time.
+	restoredAt time.Duration
 	// mayHaveApplied is that of the descriptorRecord.
 	mayHaveApplied bool
 	// hasDroppedWrites says that the crash has dropped changes that may have been made under locks.
@@ -229,7 +236,7 @@ type LostDescriptor struct {
 
 // newLostDescriptor takes the fields of a descriptorRecord. It runs before the worker serves.
 func newLostDescriptor(v *Volume, record *descriptorRecord, locks *filelock.Record, fileID uint64, openerThreadID uint32) *LostDescriptor {
-	d := &LostDescriptor{volume: v, record: record, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {}}
+	d := &LostDescriptor{volume: v, record: record, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {}, restoredAt: clock.Now()}
 	if locks.RangeCount > 0 {
 		d.locks = locks.AsLost()
 		d.removeFence = sync.OnceFunc(v.Store.Locks.AddLostLock(locks.Locker))
@@ -285,8 +292,9 @@ func (d *LostDescriptor) Flush(r *request, _ uint64) error { return d.Sync(r) }
 func (d *LostDescriptor) Write(r *request, _ *fuse.WriteIn, _ []byte) error { return d.Sync(r) }
 
 // Sync implements fstree.Descriptor.
-func (d *LostDescriptor) Sync(*request) error {
+func (d *LostDescriptor) Sync(r *request) error {
 	if d.mayHaveApplied {
+		d.endAttempt(r)
 		return unix.EIO
 	}
 	return unix.ESTALE

@@ -1,0 +1,88 @@
+package mount
+
+import (
+	"context"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
+	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
+)
+
+// latePatch keeps the first transaction that patches a file, and each copy of it, out of the log until apply is called.
+type latePatch struct {
+	once        sync.Once
+	transaction *object.Transaction
+	metadata    object.Metadata
+	isSubmitted chan struct{}
+}
+
+type latePatchMetadata struct {
+	object.Metadata
+	patch *latePatch
+}
+
+func (m latePatchMetadata) Submit(ctx context.Context, transaction *object.Transaction) (object.Outcome, error) {
+	if p := m.patch; len(transaction.Mutations) > 0 && transaction.Mutations[0].Kind == object.Patch {
+		p.once.Do(func() {
+			p.transaction, p.metadata = transaction, m.Metadata
+			close(p.isSubmitted)
+		})
+		if transaction.ID == p.transaction.ID {
+			return object.Outcome{}, object.ErrUnknownOutcome
+		}
+	}
+	return m.Metadata.Submit(ctx, transaction)
+}
+
+func (p *latePatch) apply() { must(p.metadata.Submit(context.Background(), p.transaction)) }
+
+// startLateWrite returns once the commit of "Ada" through the descriptor is in flight. It ends with apply.
+func startLateWrite(t *testing.T, flags ...string) (_ *clienttest.Cluster, _ *testMount, _ *os.File, apply func()) {
+	patch := &latePatch{isSubmitted: make(chan struct{})}
+	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return latePatchMetadata{metadata, patch}
+	}})
+	m := startMount(t, cluster.WriteConfig(0), append(flags, "-timeout", "1m")...)
+	m.write("f", "old")
+	writing := m.open("f", unix.O_WRONLY)
+	writeAt(t, writing, 0, "Ada")
+	<-patch.isSubmitted
+	return cluster, m, writing, patch.apply
+}
+
+func TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfOtherMount(t *testing.T) {
+	cluster, m, writing, apply := startLateWrite(t, "-supervise")
+	other := startMount(t, cluster.WriteConfig(1))
+	m.crashWorker()
+	expectErrno(t, "close after the crash", writing.Close(), unix.EIO)
+	other.patch("f", 0, "Bob")
+	apply()
+	other.expectContent("f", "Bob")
+}
+
+func TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfNextWorker(t *testing.T) {
+	_, m, _, apply := startLateWrite(t, "-supervise")
+	m.crashWorker()
+	m.crashWorker()
+	m.patch("f", 0, "Bob")
+	apply()
+	m.expectContent("f", "Bob")
+}
+
+func TestCommitOfKilledMountDoesNotOverwriteLaterWrite(t *testing.T) {
+	cluster, m, writing, apply := startLateWrite(t)
+	store := cluster.NewClient(t, 1)
+	check(t, m.process.Kill())
+	require.Error(t, writing.Close())
+	must(store.Apply(t.Context(), clientcore.Patch("f", 0, clientcore.Bytes([]byte("Bob")))))
+	apply()
+	content := string(must(store.Get(t.Context(), "f")).Data)
+	expectedfailure.Run(t, "A write of a killed mount overwrites a later one", func(t require.TestingT) { require.Equal(t, "Bob", content) })
+}
