@@ -77,7 +77,7 @@ that mounts and endpoints deleted; the keys and lifetimes are the same.
 | Blocks | `block_directories`, with `disks.json` and the disks' identities | A node refuses to start with it before version 6 |
 | Blocks | The generation in a name ends at 255 instead of 65,535 | None. It counts the names of one block that could not be replaced |
 | `audit/` | New | None: df01aae ignores it |
-| Backup | Format 3, whose header has the attributes of the root | Format 2 is written before version 6 |
+| Backup | Format 3, whose header has the attributes of the root | Format 2 is written before version 6, unless the root has extended attributes |
 
 ## The mount
 

@@ -33,7 +33,7 @@ func openChain(inputs []io.Reader) (layers []*layer, last record, _ error) {
 		header, err := readHeader(l.input)
 		switch {
 		case err != nil:
-		case header.kind != kindOrderedHeader:
+		case header.kind != kindOrderedHeader || header.summary.Snapshot == 0:
 			err = fmt.Errorf("it has an older format, which cannot be part of a chain: %w", object.ErrInvalid)
 		case index == 0 && header.summary.Base != 0:
 			err = newIncrementalError(&header)

@@ -6,7 +6,8 @@
 // length, its encoding and a checksum; content is followed by a checksum.
 //
 // Format 3 is in key order, omits holes, and may hold only the changes since another backup.
-// A cluster that is not finalized gets format 2, which the previous release can restore.
+// A cluster that is not finalized gets format 2, which the previous release can restore. If its root
+// has extended attributes, it gets the header of format 3 without a snapshot, and the entries of format 2.
 package backup
 
 import (

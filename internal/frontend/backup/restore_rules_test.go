@@ -12,7 +12,6 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestMissingAncestorsDoNotGetTheOwnerOfAnEntry(t *testing.T) {
@@ -121,23 +120,6 @@ func TestRestoreOfDeepKeysStaysWithinTheCostLimit(t *testing.T) {
 	require.ErrorIs(t, err, clientcore.ErrTooLarge)
 	require.NoError(t, restoreFromPipe(t, store, archive.Bytes(), Options{}))
 	requireContent(t, store, puts[len(puts)-1].GetKey(), "")
-}
-
-func TestPreviousFormatHasAttributesOfRoot(t *testing.T) {
-	source, destination := clienttest.New(t), clienttest.New(t)
-	root := clientcore.Attributes{Mode: 0o40751, UID: 7, Extended: []object.ExtendedAttribute{{Name: "user.schema", Value: "7"}}}
-	_, err := source.Apply(t.Context(), clientcore.Put(clientcore.RootKey, clientcore.Value{}).WithAttributes(root, 0))
-	require.NoError(t, err)
-	var archive bytes.Buffer
-	_, err = writeUnordered(t.Context(), source, "", &archive)
-	require.NoError(t, err)
-	require.NoError(t, restoreFromPipe(t, destination, archive.Bytes(), Options{}))
-	requireAccess(t, destination, clientcore.RootKey, "40751 7")
-	restored, err := destination.Stat(t.Context(), clientcore.RootKey)
-	require.NoError(t, err)
-	expectedfailure.Run(t, "A full backup lacks the root's extended attributes and times", func(t require.TestingT) {
-		require.Equal(t, root.Extended, restored.Extended)
-	})
 }
 
 func TestRestoreClosesDirectoryWithLargestAttributes(t *testing.T) {

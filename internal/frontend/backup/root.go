@@ -12,19 +12,36 @@ import (
 // savedRoot is the root directory in a backup of the whole store.
 type savedRoot struct {
 	attributes object.Attributes
-	// hasOnlyAccess is set for the formats that omit its times and extended attributes.
+	// hasOnlyAccess is set if an earlier release has omitted its times and extended attributes.
 	hasOnlyAccess bool
+}
+
+// setSavedRoot adds root to a header whose ancestors have its access. Format 2 has the times in the
+// counts of its header, which no release reads, and has no field for extended attributes.
+func setSavedRoot(header *record, root *object.Attributes) {
+	if header.kind == kindHeader && len(root.Extended) == 0 {
+		header.summary.ObjectCount, header.summary.ObjectBytes = root.AccessTime, root.ModifyTime
+		return
+	}
+	header.kind, header.root = kindOrderedHeader, []object.Attributes{*root}
 }
 
 // getSavedRoot returns nil if the root of the header's store had no attributes.
 func getSavedRoot(header *record) *savedRoot {
-	switch {
-	case len(header.root) > 0:
+	if len(header.root) > 0 {
 		return &savedRoot{attributes: header.root[0]}
-	case len(header.ancestors) > 0 && header.ancestors[0].key == clientcore.RootKey:
-		return &savedRoot{header.ancestors[0].attributes, true}
 	}
-	return nil
+	var root savedRoot
+	hasAccess := len(header.ancestors) > 0 && header.ancestors[0].key == clientcore.RootKey
+	if hasAccess {
+		root.attributes = header.ancestors[0].attributes
+	}
+	root.attributes.AccessTime, root.attributes.ModifyTime = header.summary.ObjectCount, header.summary.ObjectBytes
+	root.hasOnlyAccess = root.attributes.AccessTime == 0 && root.attributes.ModifyTime == 0
+	if root.hasOnlyAccess && !hasAccess {
+		return nil
+	}
+	return &root
 }
 
 // closeRoot precedes the entries, and leaves the root only the access that it has both now and in the backup.

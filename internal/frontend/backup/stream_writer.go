@@ -26,7 +26,7 @@ func newStreamWriter(output io.Writer, summary Summary) *streamWriter {
 	return w
 }
 
-// newHeader returns a header of kind with the directories above summary.Prefix in state.
+// newHeader returns a header with the directories above summary.Prefix in state. It is of kind, if that can hold the root.
 func newHeader(ctx context.Context, state *clientcore.Snapshot, kind recordKind, summary Summary) (record, error) {
 	header := record{kind: kind, summary: summary}
 	directories, err := state.ReadAncestors(ctx, summary.Prefix)
@@ -36,9 +36,9 @@ func newHeader(ctx context.Context, state *clientcore.Snapshot, kind recordKind,
 			header.ancestors = append(header.ancestors, ancestor{directory.Key, directory.Attributes})
 		}
 	}
-	if kind == kindOrderedHeader && summary.Prefix == "" && len(directories) > 0 {
+	if summary.Prefix == "" && len(directories) > 0 {
 		_, err = applyDirectoryTimes(ctx, state.GetClient(), []*clientcore.Object{&directories[0]})
-		header.root = []object.Attributes{directories[0].Attributes}
+		setSavedRoot(&header, &directories[0].Attributes)
 	}
 	return header, err
 }
