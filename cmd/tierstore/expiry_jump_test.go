@@ -10,6 +10,7 @@ import (
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestJumpOfLogTimeShortensNoTTL(t *testing.T) {
@@ -55,4 +56,14 @@ func TestJumpOfLogTimeShortensNoTTL(t *testing.T) {
 	s.runCommand(nil, "", "restore", before, changes, "--prefix", "holds/", "--to", "chain/")
 	requireHours(9, "chain/14C")
 	require.Equal(t, "anna", s.runCommand(nil, "", "get", "chain/14C"))
+}
+
+func TestJumpShortensNoTTLBeforeItIsRecorded(t *testing.T) {
+	cluster := clienttest.Start(t, clienttest.Options{})
+	s := objectShell{t, cluster.WriteConfig(0)}
+	s.runCommand(nil, "anna", "put", "holds/14C", "--ttl", "10h")
+	cluster.Metadata.AdvanceLogTime(5 * time.Hour)
+	s.runCommand(nil, "", "snapshot", "create", "after")
+	remainingSeconds := s.getExpiry(t, "holds/14C", "--snapshot", "after").RemainingSeconds
+	expectedfailure.Run(t, "A restored object expires early", func(t require.TestingT) { require.InDelta(t, 10*3600, remainingSeconds, 600) })
 }

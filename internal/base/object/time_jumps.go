@@ -16,6 +16,8 @@ const (
 	timeJumpsFormatVersion = 1
 	// maxTimeJumpCount keeps the list within MaxAttributesSize. Each jump follows a restart of the whole cluster.
 	maxTimeJumpCount = 1024
+	// MinTimeJumpLength exceeds the steps in which the log clocks of roster members align.
+	MinTimeJumpLength = 500 * time.Millisecond
 )
 
 // TimeJump says that the log clock went from Start to End without the passing of that time.

@@ -14,8 +14,7 @@ import (
 // each jump of it in object.TimeJumpsKey. See journal/bug-log-time-jump-shortens-ttl.md.
 
 const (
-	// minJumpLength exceeds the steps in which the log clocks of roster members align.
-	minJumpLength = 500 * time.Millisecond
+	minJumpLength = object.MinTimeJumpLength
 	// maxJumpObservationGap bounds the real time that a recorded jump includes.
 	maxJumpObservationGap = 5 * time.Second
 	// In any time, the members' log clock gains less than that time over maxDriftDivisor without a jump.
@@ -31,6 +30,7 @@ type clockReading struct {
 }
 
 // observedJump is a gain of this process's log clock. The members may have made that jump earlier, but not before alignedAt.
+// That is zero for a result of Config.TakeStartJumps.
 type observedJump struct {
 	object.TimeJump
 	alignedAt object.Timestamp
@@ -48,7 +48,7 @@ type jumpRecorder struct {
 	isRecording   atomic.Bool
 }
 
-// addReading ignores the gain of a clock that has never been a member's, which may only have caught up with the others.
+// addReading leaves the gain of a clock that has never been a member's to Config.TakeStartJumps.
 // That of a former member counts, because no node is a member while the quorum is lost.
 func (r *jumpRecorder) addReading(next clockReading) {
 	last := r.last
@@ -74,6 +74,11 @@ func (r *jumpRecorder) addReading(next clockReading) {
 // recordJumpIfDue starts recordJump for the first jump that is not known to be recorded.
 func (s *Service) recordJumpIfDue(ctx context.Context) {
 	r := &s.jumps
+	if s.config.TakeStartJumps != nil {
+		for _, jump := range s.config.TakeStartJumps() {
+			r.pending = append(r.pending, observedJump{TimeJump: jump})
+		}
+	}
 	if r.isRecording.Load() || int(r.recordedCount.Load()) == len(r.pending) {
 		return
 	}
@@ -89,6 +94,24 @@ func (s *Service) recordJumpIfDue(ctx context.Context) {
 	})
 }
 
+// addTo returns jumps with j, unless they have another observation of it.
+func (j observedJump) addTo(jumps object.TimeJumps) (_ object.TimeJumps, isAdded bool) {
+	if j.alignedAt != 0 {
+		added, isAdded := jumps.AddJump(j.TimeJump)
+		return added, isAdded && jumps.GetSkippedTime(j.alignedAt, j.Start) == 0
+	}
+	// Processes that start together also adopt each other's clocks, so a listed jump may be only a part of j.
+	for _, listed := range jumps {
+		if listed.Start < j.End {
+			j.Start = max(j.Start, listed.End)
+		}
+	}
+	if j.End < j.Start.Add(minJumpLength) {
+		return jumps, false
+	}
+	return jumps.AddJump(j.TimeJump)
+}
+
 // recordJump adds jump to object.TimeJumpsKey, unless another node has done so.
 func (s *Service) recordJump(ctx context.Context, jump observedJump) error {
 	infos, err := s.store.ReadInfos(ctx, []string{object.TimeJumpsKey})
@@ -99,8 +122,8 @@ func (s *Service) recordJump(ctx context.Context, jump observedJump) error {
 	if err != nil {
 		return err
 	}
-	added, isAdded := jumps.AddJump(jump.TimeJump)
-	if !isAdded || jumps.GetSkippedTime(jump.alignedAt, jump.Start) > 0 {
+	added, isAdded := jump.addTo(jumps)
+	if !isAdded {
 		return nil
 	}
 	isUnchanged := object.Condition{Kind: object.IfVersion, Key: object.TimeJumpsKey, Version: infos[0].Version}

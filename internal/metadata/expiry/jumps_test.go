@@ -9,7 +9,6 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestOnlyGainOfMemberIsJump(t *testing.T) {
@@ -108,7 +107,15 @@ func TestReturningNodeDoesNotRepeatRecordedJump(t *testing.T) {
 func TestJumpAtSecondRestartIsRecorded(t *testing.T) {
 	metadata, member := objecttest.NewMetadata(), clockStep{isMember: true}
 	recordSteps(t, metadata, time.Hour, member)
-	// The next process starts from the log's last batch, and adopts the clock of a node that has run through both restarts.
+	// The next processes start from the log's last batch. One adopts the clock of another that has started earlier,
+	// and the others that of a node that has run through both restarts.
+	for _, gain := range []time.Duration{time.Second, time.Minute, time.Minute + time.Millisecond} {
+		jumps := object.TimeJumps{{Start: object.NewTimestamp(time.Hour), End: object.NewTimestamp(time.Hour + gain)}}
+		service := New(Config{Metadata: metadata, Logger: slog.New(slog.DiscardHandler), TakeStartJumps: func() object.TimeJumps { return jumps }})
+		service.recordJumpIfDue(t.Context())
+		service.tasks.Wait()
+	}
 	jumps := recordSteps(t, metadata, time.Hour, clockStep{}, clockStep{tickInterval, time.Minute, false}, member)
-	expectedfailure.Run(t, "A restored object expires early", func(t require.TestingT) { require.Len(t, jumps, 1) })
+	require.Len(t, jumps, 2)
+	require.Equal(t, time.Minute, jumps.GetSkippedTime(0, object.NewTimestamp(2*time.Hour)))
 }

@@ -40,6 +40,8 @@ type Config struct {
 	GetFirstExecutors func() []*executor.Executor
 	// IsMember reports whether the node holds its roster lease.
 	IsMember func() bool
+	// TakeStartJumps, unless it is nil, returns once the jumps of log time that preceded the first lease of the node's replica.
+	TakeStartJumps func() object.TimeJumps
 	// AdvanceLog appends a batch to the log.
 	AdvanceLog func(context.Context) (object.Timestamp, error)
 	Logger     *slog.Logger

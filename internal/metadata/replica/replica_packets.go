@@ -55,6 +55,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	if !isAddressed {
 		return
 	}
+	previousLogTime := r.getLogTime()
 	r.detector.alignLogClock(p, received)
 	if p.heardAt == 0 {
 		r.heardNodes.Store(p.id, nil)
@@ -66,6 +67,8 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	}
 	r.log.demand = max(r.log.demand, received.Demand)
 	r.log.raiseHighest(received.Highest)
+	r.recordClockGain(previousLogTime)
+	r.discardMeasuredGains(p)
 	r.readLease.raiseStable(received.Stable)
 	if isNewest {
 		p.mapVersion = received.MapVersion

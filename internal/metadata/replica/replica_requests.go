@@ -113,6 +113,8 @@ func (r *Replica) ObserveLogTime(logTime object.Timestamp) {
 	if logTime.GetLogTime() > r.clock.getLogTime(r.environment.Now())+margin {
 		defer r.unlock()
 		r.lock()
+		previousLogTime := r.getLogTime()
 		r.advanceLogClock(logTime.GetLogTime())
+		r.recordClockGain(previousLogTime)
 	}
 }

@@ -1,6 +1,9 @@
 package router
 
-import "tierstore.example/tierstore/internal/metadata/expiry"
+import (
+	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/metadata/expiry"
+)
 
 // startExpiry starts the deletion of expired objects on a metadata node.
 func (r *Router) startExpiry() {
@@ -9,6 +12,12 @@ func (r *Router) startExpiry() {
 		IsMember: func() bool {
 			local := r.getReplica()
 			return local != nil && local.IsServing()
+		},
+		TakeStartJumps: func() object.TimeJumps {
+			if local := r.getReplica(); local != nil && local.IsServing() {
+				return local.TakeStartJumps()
+			}
+			return nil
 		},
 		Logger: r.config.Logger, Registerer: r.config.Registerer,
 	})

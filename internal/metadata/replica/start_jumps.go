@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tierstore.example/tierstore/internal/base/object"
+)
+
+// startJumps holds the gains of the log clock between the start of the process and its first lease. The clock starts at the
+// last batch on the disk. A gain beyond the log is real time only if a roster member has kept running, and otherwise a jump of log time.
+type startJumps struct {
+	gains   []startGain
+	isTaken bool
+}
+
+type startGain struct {
+	object.TimeJump
+	// mapVersion is the cluster map at the gain. A member that joins later may have been away while the log continued.
+	mapVersion uint64
+}
+
+// recordClockGain follows an event that began at the log time previous.
+func (r *Replica) recordClockGain(previous time.Duration) {
+	if r.startJumps.isTaken || r.log.highest == 0 {
+		return
+	}
+	if start, end := max(previous, r.log.highest.GetLogTime()), r.getLogTime(); end-start >= object.MinTimeJumpLength {
+		jump := object.TimeJump{Start: object.NewTimestamp(start), End: object.NewTimestamp(end)}
+		r.startJumps.gains = append(r.startJumps.gains, startGain{jump, r.state.Version})
+	}
+}
+
+// discardMeasuredGains drops the gains that the running process p has passed as a roster member.
+func (r *Replica) discardMeasuredGains(p *peer) {
+	if len(r.startJumps.gains) == 0 {
+		return
+	}
+	if member := r.state.GetMember(p.id); member != nil && member.Incarnation == p.disk.Incarnation {
+		r.startJumps.gains = slices.DeleteFunc(r.startJumps.gains, func(gain startGain) bool { return member.JoinedAt <= gain.mapVersion })
+	}
+}
+
+// TakeStartJumps returns the jumps of log time since the start, and nothing in later calls. The process must have got its lease.
+func (r *Replica) TakeStartJumps() (jumps object.TimeJumps) {
+	defer r.unlock()
+	r.lock()
+	for _, gain := range r.startJumps.gains {
+		jumps = append(jumps, gain.TimeJump)
+	}
+	r.startJumps = startJumps{isTaken: true}
+	return jumps
+}
