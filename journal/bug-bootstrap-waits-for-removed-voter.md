@@ -1,8 +1,10 @@
 # `bootstrap` waited for a removed voter
 
 - **Found by** a model acting as tester, who replaced an initial voter, lost all disks, and bootstrapped with the current files. The command waited until its timeout for the removed node.
-- **Cause.** Every node derives version zero of the cluster map from the initial members, so that old and new member lists agree on it. Its nine voters must all answer.
-- **Fix, in part.** Once every other metadata node has answered, the command refuses, and says that a new cluster needs a new deployment directory.
-  The old files still cannot create a cluster: that needs a first map which the nodes agree on, instead of one that each derives.
+- **Cause.** Every node derived version zero of the cluster map from the members of the first bootstrap, removed or not. Its nine voters must all answer.
+- **First fix.** The command refused, and asked for a new deployment directory.
+- **Fix.** Once one of those members has been removed, version zero has the current members, and the first current metadata node of site 0 creates the cluster.
+  Nodes with older lists need not agree on version zero: it only tells a node whom to contact, and the creating node's map replaces it. That node still waits for an empty disk of every listed metadata node.
+  A removed storage node no longer returns in the new map either.
 - **Cost.** None.
-- **Tests.** `TestBootstrapDoesNotWaitForRemovedVoter`, and the expected failure `TestBootstrapUsesSuccessorOfRemovedVoter`.
+- **Test.** `TestBootstrapUsesSuccessorOfRemovedVoter`, on real processes. It replaces the test of the refusal.

@@ -53,9 +53,6 @@ func bootstrapCluster(ctx context.Context, deployment *topology.Deployment) (sum
 		return "", err
 	}
 	node := deployment.GetBootstrapNode()
-	if node.Removed {
-		return "", fmt.Errorf("initial member %s has been removed, so a new cluster needs a new deployment directory: %w", node.Name, object.ErrInvalid)
-	}
 	if err := deployment.RevokeBootstrapToken(); err != nil {
 		return "", err
 	}

@@ -26,7 +26,7 @@ type bootstrap struct {
 }
 
 // CheckBootstrap returns nil if this process lacks only the permission to create the cluster. Otherwise the error matches
-// ErrBootstrapped, object.ErrUnavailable while a node is awaited, or object.ErrInvalid if another node has that role or an initial voter has been removed.
+// ErrBootstrapped, object.ErrUnavailable while a node is awaited, or object.ErrInvalid if another node has that role.
 func (r *Replica) CheckBootstrap() error {
 	defer r.unlock()
 	if !r.lock() {
@@ -57,9 +57,6 @@ func (c *consensus) checkBootstrap() error {
 	}
 	for _, id := range slices.Concat(c.config.Witnesses, c.state.Voters) {
 		p := c.detector.getPeer(id)
-		if p.report == nil && len(c.config.Witnesses) > 0 && !slices.Contains(c.config.Witnesses, id) {
-			return fmt.Errorf("%s is an initial voter and has been removed, so a new cluster needs a new deployment directory: %w", c.describeNode(id), object.ErrInvalid)
-		}
 		if p.report == nil || slices.Contains(c.state.Voters, id) && !c.detector.isLive(p) {
 			return fmt.Errorf("%s, whose disk may belong to an existing cluster, has not answered: %w", c.describeNode(id), object.ErrUnavailable)
 		}

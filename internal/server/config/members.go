@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"slices"
 
 	"tierstore.example/tierstore/internal/base/cluster"
 	"tierstore.example/tierstore/internal/base/object"
@@ -66,6 +67,15 @@ func (m *Members) BuildMap(include func(*Member) bool) *cluster.Map {
 		}
 	}
 	return initial
+}
+
+// BuildInitialMap returns the members with which a bootstrap creates the cluster. Those are the
+// members of the first bootstrap, or all current ones once one of those has been removed.
+func (m *Members) BuildInitialMap() *cluster.Map {
+	if slices.ContainsFunc(m.Nodes, func(member Member) bool { return member.Removed && !member.Joined }) {
+		return m.BuildMap(func(member *Member) bool { return !member.Removed })
+	}
+	return m.BuildMap(func(member *Member) bool { return !member.Joined })
 }
 
 // GetMetadataNodes returns the metadata nodes that have not been removed.

@@ -19,8 +19,7 @@ func (n *Node) startServices() error {
 		return err
 	}
 	n.secrets.recordSecrets(secrets)
-	// Every node derives version zero of the cluster map from the same initial members.
-	initialMembers := n.members.BuildMap(func(member *config.Member) bool { return !member.Joined })
+	initialMembers := n.members.BuildInitialMap()
 	diskDamage := make(chan struct{}, 1)
 	var getReplica func() *replica.Replica
 	if n.self.Metadata {

@@ -12,9 +12,10 @@ import (
 
 const bootstrapTokenFileName = "bootstrap-token"
 
-// GetBootstrapNode returns the node that creates the cluster: the first metadata node of site 0.
+// GetBootstrapNode returns the node that creates the cluster: the first metadata node of site 0 that has not been removed.
 func (d *Deployment) GetBootstrapNode() config.Member {
-	return d.Members.Nodes[max(0, slices.IndexFunc(d.Members.Nodes, func(member config.Member) bool { return member.Metadata && member.Site == 0 }))]
+	isCandidate := func(member config.Member) bool { return member.Metadata && member.Site == 0 && !member.Removed }
+	return d.Members.Nodes[max(0, slices.IndexFunc(d.Members.Nodes, isCandidate))]
 }
 
 // IssueBootstrapToken permits one bootstrap to a bootstrap node that next starts on this host.
