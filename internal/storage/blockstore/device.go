@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -120,8 +121,18 @@ func (d *Device) writeBlock(info BlockInfo, frames []byte, origin Origin) (previ
 	if !d.usesSubdirectories() || d.subdirectories.isDamaged[getSubdirectory(block.ID)].Load() {
 		block.flags |= flagFlat
 	}
-	temporaryPath := fmt.Sprintf("%s.%x%s", d.getPath(block), rand.Uint64(), temporarySuffix)
 	isDirect := info.isDirect() || origin == OriginUpload && info.Length >= minDirectWriteLength
+	previous, err := d.createFile(block, frames, isDirect)
+	if !block.hasFlag(flagFlat) && isSubdirectoryDamage(err) {
+		block.flags |= flagFlat
+		previous, err = d.createFile(block, frames, isDirect)
+	}
+	return previous, err
+}
+
+// createFile writes and publishes the file of block, and returns the result of writeBlock.
+func (d *Device) createFile(block localBlock, frames []byte, isDirect bool) (previous localBlock, _ error) {
+	temporaryPath := fmt.Sprintf("%s.%x%s", d.getPath(block), rand.Uint64(), temporarySuffix)
 	err := d.checkIdentity()
 	if err == nil {
 		err = d.createParent(block, false)
@@ -141,7 +152,7 @@ func (d *Device) writeBlock(info BlockInfo, frames []byte, origin Origin) (previ
 		if isLackOfSpace(err) {
 			sentinel = object.ErrNoSpace
 		}
-		return previous, fmt.Errorf("store block %v: %w: %w", info.ID, err, sentinel)
+		return previous, fmt.Errorf("store block %v: %w: %w", block.ID, err, sentinel)
 	}
 	return previous, nil
 }
@@ -240,7 +251,7 @@ func (d *Device) removeFiles(block localBlock) error {
 		}
 		err = d.fs.Remove(d.getPath(block))
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
 		return fmt.Errorf("delete block %v: %w", block.ID, err)
 	}
 	return nil

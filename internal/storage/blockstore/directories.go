@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
@@ -30,6 +31,11 @@ type subdirectoryState struct {
 	isSynced  [subdirectoryCount]atomic.Bool
 	// isDamaged holds for a subdirectory that loadFiles could not list. Its copies count as lost, and its blocks get flat files.
 	isDamaged [subdirectoryCount]atomic.Bool
+}
+
+// isSubdirectoryDamage reports whether err, from a path in a subdirectory, may concern only that subdirectory.
+func isSubdirectoryDamage(err error) bool {
+	return diskio.IsDamage(err) || errors.Is(err, syscall.ENOTDIR)
 }
 
 func (s *subdirectoryState) hasDamage() bool {
@@ -120,7 +126,7 @@ func (d *Device) loadFiles() ([][]localBlock, error) {
 					blocks = append(blocks, block)
 				}
 			})
-			if diskio.IsDamage(err) {
+			if isSubdirectoryDamage(err) {
 				d.subdirectories.isDamaged[subdirectory].Store(true)
 			} else if err := cmp.Or(err, diskio.SyncDirectory(d.fs, path)); err != nil {
 				return err
