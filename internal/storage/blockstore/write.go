@@ -246,7 +246,7 @@ func (w *replication) rankCandidates() (nodeCount int) {
 	for site := range w.candidates {
 		w.isSiteEvicted[site] = w.request.origin == OriginCommit && len(m.Roster) > 0 && !m.HasActiveMember(site)
 		var prompt, late, full, silent []*cluster.Node
-		for rank, node := range RankNodes(m, site, hash, getTargetFilter(m)) {
+		for rank, node := range rankWritableNodes(m, site, hash) {
 			state := w.store.peers.getState(node.ID)
 			switch lateAt := state.lateAt.Load(); {
 			case !w.store.peers.IsLive(node):
@@ -265,6 +265,17 @@ func (w *replication) rankCandidates() (nodeCount int) {
 		nodeCount += len(nodes)
 	}
 	return nodeCount
+}
+
+// rankWritableNodes returns the targets of site or, without any, its running voters. Those
+// are draining, but cannot be removed before the site has other nodes to take their blocks.
+func rankWritableNodes(m *cluster.Map, site int, hash uint64) []*cluster.Node {
+	if targets := RankNodes(m, site, hash, getTargetFilter(m)); len(targets) > 0 {
+		return targets
+	}
+	return RankNodes(m, site, hash, func(node *cluster.Node) bool {
+		return node.State == cluster.NodeUp && slices.Contains(m.Voters, node.ID)
+	})
 }
 
 // sendCopies aims for one copy in every site. While a site is late or has no
