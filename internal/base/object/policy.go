@@ -18,7 +18,7 @@ const (
 	MaxPolicyCount = 4096
 	// MaxPolicyPrefixLength bounds Policy.Prefix in bytes.
 	MaxPolicyPrefixLength = 1024
-	// PinLifetime is the log time after which an unchanged PolicyPin is deleted.
+	// PinLifetime is the time after which an unchanged PolicyPin is deleted.
 	PinLifetime = 5 * time.Minute
 	// policyCost is that of copying a full PolicySet.
 	policyCost = 256 << 10

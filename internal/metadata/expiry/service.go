@@ -106,6 +106,9 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
+// HasElapsed reports whether monotonic clocks have measured expiry.TTL since the commit at expiry.Start.
+func (s *Service) HasElapsed(expiry object.Expiry) bool { return s.elapsed.hasElapsed(expiry) }
+
 func (s *Service) startDueTasks(ctx context.Context, now object.Timestamp) {
 	executors := s.config.GetFirstExecutors()
 	maps.DeleteFunc(s.partitions, func(e *executor.Executor, task *partitionTask) bool {

@@ -7,7 +7,7 @@ import (
 
 // startExpiry starts the deletion of expired objects on a metadata node.
 func (r *Router) startExpiry() {
-	service := expiry.New(expiry.Config{
+	r.expiry = expiry.New(expiry.Config{
 		Metadata: r, GetFirstExecutors: r.getFirstExecutors, AdvanceLog: r.AdvanceSnapshot,
 		IsMember: func() bool {
 			local := r.getReplica()
@@ -21,5 +21,5 @@ func (r *Router) startExpiry() {
 		},
 		Logger: r.config.Logger, Registerer: r.config.Registerer,
 	})
-	r.group.Go(func() { service.Run(r.ctx) })
+	r.group.Go(func() { r.expiry.Run(r.ctx) })
 }

@@ -52,13 +52,15 @@ func (r *Router) advanceIdleLog(ctx context.Context, e *executor.Executor) (err 
 }
 
 func (r *Router) deleteExpiredPins(ctx context.Context, policies *object.PolicySet) error {
-	horizon := r.GetLogTime().Add(-object.PinLifetime)
+	isExpired := func(version object.Timestamp) bool {
+		return r.expiry.HasElapsed(object.Expiry{TTL: object.PinLifetime, Start: version})
+	}
 	for _, pin := range policies.GetPolicies(object.PolicyPin) {
-		if pin.Version >= horizon {
+		if !isExpired(pin.Version) {
 			continue
 		}
 		record, _, err := object.Lookup(ctx, r, pin.GetKey(), 0)
-		if err == nil && record != nil && record.Version < horizon {
+		if err == nil && record != nil && isExpired(record.Version) {
 			isUnchanged := object.Condition{Kind: object.IfVersion, Key: pin.GetKey(), Version: record.Version}
 			err = r.changePolicy(ctx, time.Now(), pin.NewMutation(object.Delete, pin.Name), isUnchanged)
 		}

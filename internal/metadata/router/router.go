@@ -21,6 +21,7 @@ import (
 	"tierstore.example/tierstore/internal/base/protocol"
 	"tierstore.example/tierstore/internal/base/timeouts"
 	"tierstore.example/tierstore/internal/metadata/control"
+	"tierstore.example/tierstore/internal/metadata/expiry"
 	"tierstore.example/tierstore/internal/metadata/replica"
 	"tierstore.example/tierstore/internal/rpc/cachelease"
 	"tierstore.example/tierstore/internal/rpc/peerhealth"
@@ -96,6 +97,8 @@ type Router struct {
 	// reportedSuspicion is nil unless a voter has just fallen silent.
 	reportedSuspicion atomic.Pointer[reportedSuspicion]
 	remoteLookupTimes remoteLookupTimes
+	// expiry is nil without Config.GetReplica.
+	expiry *expiry.Service
 
 	hedgeCount, failoverCount, hitCount, lookupCount, renewalCount, watchCount prometheus.Counter
 
@@ -150,8 +153,8 @@ func New(config Config) *Router {
 	r.group.Go(func() { r.runTimesCollection(r.ctx) })
 	if config.GetReplica != nil {
 		r.group.Go(func() { r.runPruning(r.ctx) })
-		r.group.Go(func() { r.runPolicyUpkeep(r.ctx) })
 		r.startExpiry()
+		r.group.Go(func() { r.runPolicyUpkeep(r.ctx) })
 	}
 	r.group.Go(func() { r.runHeartbeats(r.ctx) })
 	r.group.Go(func() { r.hedgeAttempts(r.ctx) })
