@@ -108,6 +108,21 @@ func (s *ClusterStatus) IsMapAssessed() bool {
 	})
 }
 
+// HasDeferredBlocks reports whether the nodes of site get the blocks that they lack only once more of them have returned.
+func (s *ClusterStatus) HasDeferredBlocks(site int) bool {
+	upCount, absentCount, hasDeferredBlocks := 0, 0, false
+	for index := range s.Nodes {
+		r := &s.Nodes[index]
+		hasDeferredBlocks = hasDeferredBlocks || r.Status != nil && r.Status.DeferredBlocks > 0
+		if r.Site == site && r.State == cluster.NodeUp {
+			upCount++
+		} else if r.Site == site {
+			absentCount++
+		}
+	}
+	return hasDeferredBlocks && upCount < absentCount
+}
+
 // assessEvidence adds a risk for each reason why the nodes' answers may not describe the present.
 func (s *ClusterStatus) assessEvidence() {
 	if !s.IsServing {

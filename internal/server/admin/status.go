@@ -33,6 +33,8 @@ type NodeStatus struct {
 	IsRedundancyFull      bool  `json:"redundancy_full"`
 	UnderReplicatedBlocks int64 `json:"under_replicated_blocks"`
 	RepairedBlocks        int64 `json:"repaired_blocks"`
+	// DeferredBlocks counts the blocks that get a further copy only once a site has returned or is given up.
+	DeferredBlocks int64 `json:"deferred_blocks,omitempty"`
 	// MisplacedBlocks are waiting to move to other nodes.
 	MisplacedBlocks int64 `json:"misplaced_blocks"`
 	DamagedBlocks   int64 `json:"damaged_blocks"`

@@ -155,7 +155,7 @@ func (n *Node) getNodeStatus(ctx context.Context, request admin.StatusRequest) (
 		CertificateSerial: credential.Serial, CertificateExpiry: credential.NotAfter, DiskFreeBytes: n.getDiskFreeBytes(),
 		MemoryCacheBytes: stored.MemoryCacheBytes, DiskCacheBytes: stored.DiskCacheBytes,
 		BlockCount: stored.BlockCount, BlockBytes: stored.BlockBytes, IsRedundancyFull: stored.IsRedundancyFull,
-		UnderReplicatedBlocks: stored.UnderReplicatedBlocks, RepairedBlocks: stored.RepairedBlocks,
+		UnderReplicatedBlocks: stored.UnderReplicatedBlocks, RepairedBlocks: stored.RepairedBlocks, DeferredBlocks: stored.DeferredBlocks,
 		MisplacedBlocks: stored.MisplacedBlocks, DamagedBlocks: stored.DamagedBlocks,
 		Details: map[string]any{"storage": stored}, Stall: n.router.GetStall(), EncodingProblem: stored.EncodingProblem,
 	}

@@ -187,7 +187,7 @@ func (n *Node) checkBlocksReady(ctx context.Context) error {
 		self := status.FindNode(n.self.Name)
 		isAssessed := self != nil && self.State == cluster.NodeUp && status.IsMapAssessed()
 		stored := n.store.GetStatus()
-		n.safety.hasFetchedBlocks.Store(isAssessed && stored.PendingRepairs == 0 && !stored.HasRepairBacklog)
+		n.safety.hasFetchedBlocks.Store(isAssessed && stored.PendingRepairs == 0 && !stored.HasRepairBacklog && !status.HasDeferredBlocks(n.self.Site))
 	}
 	if stored := n.store.GetStatus(); !n.safety.hasFetchedBlocks.Load() || stored.IsDiskSuspect && !stored.IsDamageIsolated {
 		return fmt.Errorf("node %s is fetching or verifying its blocks: %w", n.self.Name, object.ErrUnavailable)
