@@ -112,6 +112,8 @@ type commitMonitor struct {
 	// checkState is nil outside a restore.
 	checkState     func()
 	remainingCount int
+	// keepsTransactions turns the splitting off.
+	keepsTransactions bool
 }
 
 type monitoredMetadata struct {
@@ -125,7 +127,7 @@ func (m monitoredMetadata) Submit(ctx context.Context, transaction *object.Trans
 	switch {
 	case m.checkState == nil:
 		return m.Metadata.Submit(ctx, transaction)
-	case slices.ContainsFunc(transaction.Mutations, func(other object.Mutation) bool { return other.Key != transaction.Mutations[0].Key }):
+	case !m.keepsTransactions && slices.ContainsFunc(transaction.Mutations, func(other object.Mutation) bool { return other.Key != transaction.Mutations[0].Key }):
 		return object.Outcome{}, object.ErrTooLarge
 	case m.remainingCount == 0:
 		return object.Outcome{}, object.ErrInvalid
