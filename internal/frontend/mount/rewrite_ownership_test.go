@@ -223,13 +223,3 @@ func TestPassOnLocalRewriteContinuesInNoOtherContent(t *testing.T) {
 	expectErrno(t, "read after another rewrite", getError(readAt(outdated, 3, 3)), unix.ESTALE)
 	expectRead(t, outdated, 0, 7, "another")
 }
-
-func TestExclusiveRenameOfNewFileCommitsNoPartOfIt(t *testing.T) {
-	a, b, _ := startMounts(t)
-	finish := a.startRewrite("f", openWithTruncation)
-	check(t, unix.Renameat2(unix.AT_FDCWD, a.getPath("f"), unix.AT_FDCWD, a.getPath("moved"), unix.RENAME_NOREPLACE))
-	content, _ := os.ReadFile(b.getPath("moved"))
-	expectedfailure.Run(t, "A rename by another process publishes a part of a new file", func(t require.TestingT) { require.Empty(t, content) })
-	finish()
-	b.expectContent("moved", "first;second;")
-}

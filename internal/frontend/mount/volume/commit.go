@@ -9,7 +9,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/openfile"
 )
 
-// The methods of this file, except writeBack and CommitInBackground, require File.mutex.
+// The methods of this file, except writeBack, CommitInBackground and runInBackground, require File.mutex.
 
 // commit makes the write buffer durable, or drops it and records the failure.
 func (f *File) commit(w waiter) error {
@@ -157,21 +157,31 @@ func (f *File) writeBack(w waiter) error {
 	return f.commitOrKeep(w)
 }
 
-// CommitInBackground commits the write buffer if shouldCommit returns true for it under f.mutex. The end
-// of w's context ends only the wait, because a cancelled commit can drop the writes of other processes.
+// CommitInBackground commits the write buffer if shouldCommit returns true for it under f.mutex.
 func (f *File) CommitInBackground(w waiter, shouldCommit func(*backend.WriteBuffer) bool) error {
+	return f.runInBackground(w, func(task waiter, locked *File) error {
+		if !shouldCommit(locked.WriteBuffer) {
+			return nil
+		}
+		return locked.commitOrKeep(task)
+	})
+}
+
+// runInBackground calls run with f or its successor under its mutex, if that has a write buffer. The end
+// of w's context ends only the wait, because a cancelled commit can drop the writes of other processes.
+func (f *File) runInBackground(w waiter, run func(task waiter, locked *File) error) error {
 	commit := func(task waiter) error {
 		locked, err := f.lock(task)
 		if err != nil {
 			return err
 		}
 		defer locked.mutex.Unlock()
-		if locked.WriteBuffer == nil || !shouldCommit(locked.WriteBuffer) {
+		if locked.WriteBuffer == nil {
 			return nil
 		}
 		task, cancel := locked.withAbandonment(task)
 		defer cancel()
-		return locked.commitOrKeep(task)
+		return run(task, locked)
 	}
 	ctx, result := w.GetContext(), make(chan error, 1)
 	go f.volume.Store.RunInBackground("commit for another caller", func(task waiter) error {

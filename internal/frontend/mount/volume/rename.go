@@ -1,12 +1,14 @@
 package volume
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
@@ -14,16 +16,27 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
-// commitOpenFiles commits what a rename of source must carry along. It returns
+// commitOpenFiles commits what a rename of source to target must carry along. It returns
 // clientcore.ErrConflict if that made source outdated.
-func (v *Volume) commitOpenFiles(r *request, source *fstree.Entry) error {
+func (v *Volume) commitOpenFiles(r *request, source, target *fstree.Entry) error {
 	files := v.FindUncommittedFiles(source.GetAddress())
 	v.mutex.Lock()
 	files = append(files, v.files[source.FileID]...)
 	v.mutex.Unlock()
 	files = slices.DeleteFunc(files, func(open *File) bool { return !open.isDirty.Load() })
+	rename := renameCall{threadID: r.Pid, isSourceNew: source.Version == 0, hasTarget: target.Version != 0}
+	deadline := clock.Now() + WriterWaitCount*WriterWaitInterval
 	for _, open := range files {
-		if err := open.commitForRename(r, source); err != nil {
+		err := open.runInBackground(r, rename.prepareFile)
+		if errors.Is(err, errRewriteIsOpen) {
+			// The writer may have announced its file just before the close.
+			if err = waitForSeal(r, open, r.Pid, deadline); err == nil {
+				err = open.runInBackground(r, rename.prepareFile)
+			}
+		}
+		if errors.Is(err, errRewriteIsOpen) {
+			return unix.EBUSY
+		} else if err != nil {
 			return err
 		}
 	}
@@ -33,18 +46,74 @@ func (v *Volume) commitOpenFiles(r *request, source *fstree.Entry) error {
 	return v.Store.RefreshEntry(r, source)
 }
 
-// commitForRename leaves out another process's rewrite, which follows the rename as it does that of another
-// mount, unless source has no committed version to rename.
-func (f *File) commitForRename(r *request, source *fstree.Entry) error {
-	f, err := f.lock(r)
-	if err != nil {
+// errRewriteIsOpen refuses a rename that would replace a file by an empty one, or by a part of another process's content.
+var errRewriteIsOpen = errors.New("another process has not closed the new file")
+
+// renameCall has the facts of a rename that may outlast its request.
+type renameCall struct {
+	threadID uint32
+	// isSourceNew says that the source has no committed version, and hasTarget that the target has one.
+	isSourceNew, hasTarget bool
+}
+
+// prepareFile commits f, except for the content of another process's rewrite. That follows the rename as it does
+// that of another mount. It requires f.mutex.
+func (c renameCall) prepareFile(w waiter, f *File) error {
+	switch {
+	case !f.isRewrittenByOther(c.threadID):
+		return f.commitOrKeep(w)
+	case !c.isSourceNew:
+		return nil
+	case c.hasTarget && f.WriteBuffer.Size > 0:
+		return errRewriteIsOpen
+	}
+	if err := f.commitEmptyVersion(w); err != nil {
 		return err
 	}
-	defer f.mutex.Unlock()
-	if source.Version != 0 && f.isRewrittenByOther(r.Pid) {
+	// Two opens of a new file share its first version.
+	if d, created := f.WriteBuffer, f.GetPublishedInfo(); d.Rewrite.Base.Version == 0 && created.Version != 0 && created.Size == 0 {
+		d.KeptSize = 0
+		d.Rewrite.SetBase(cmp.Or(d.FirstChangeAt, clock.Now()), created)
+		f.writeBufferSize.publish(d)
+	}
+	return nil
+}
+
+// commitEmptyVersion creates f without content, unless it has a version. It requires f.mutex.
+func (f *File) commitEmptyVersion(w waiter) error {
+	v := f.volume
+	v.mutex.Lock()
+	known, isCreating := v.NewEntry(f.Address, f.lastInfo), f.isUncommitted() && !f.IsUnlinked()
+	f.isCreating = isCreating
+	v.mutex.Unlock()
+	if !isCreating {
 		return nil
 	}
-	return f.commitOrKeep(r)
+	defer func() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		f.isCreating = false
+	}()
+	info := f.WriteBuffer.GetInfo(known.Info)
+	// A TTL counts from the commit of the content.
+	info.DropExpiry()
+	put := clientcore.Put(known.Key, clientcore.Value{}).WithFileID(known.FileID).
+		WithAttributes(info.Attributes, clientcore.SetAccessTime|clientcore.SetModifyTime)
+	result, err := v.Store.CommitFenced(w, clientcore.Transaction{
+		Conditions: append(backend.RequireFreeName(known.GetAddress()), clientcore.IfAbsent(known.Key)),
+		Mutations:  []clientcore.Mutation{put}, WallTime: info.ChangeTime,
+	}, f.WriteBuffer.Fence)
+	switch {
+	case err == nil:
+		info.Version, info.Generation, info.Size = result.Version, result.Version, 0
+		v.noteCreation(known.GetAddress(), &info)
+	case errors.Is(err, clientcore.ErrConflict):
+		return cmp.Or(f.adoptExisting(w), err)
+	case errors.Is(err, clientcore.ErrUnknownOutcome):
+		// The commit of the content could not tell this version from another creator's.
+		return f.failWriteBuffer(err)
+	}
+	return err
 }
 
 // renameUncommitted changes the name that a new file will get at the close of its writer, if that is another process.
@@ -79,7 +148,7 @@ func (v *Volume) Rename(r *request, source, target *fstree.Entry, c *fstree.Cont
 	if isDone, err := v.renameUncommitted(r, source, target); isDone || err != nil {
 		return err
 	}
-	if err := v.commitOpenFiles(r, source); err != nil {
+	if err := v.commitOpenFiles(r, source, target); err != nil {
 		return err
 	}
 	if source.Version == 0 {
