@@ -32,14 +32,55 @@ func (n *Namespace) planMoveRecords(ctx context.Context, transaction *Transactio
 	if len(targets) == 0 {
 		return nil, nil, nil
 	}
+	replacedIDs, err := n.readReplacedDirectories(ctx, targets, movedIDs)
+	if err != nil {
+		return nil, nil, err
+	}
 	conditions, err := n.readAncestorIDs(ctx, targets, movedIDs)
-	for index := range targets {
-		key, content := n.EncodeMoveRecord(&targets[index])
+	addRecord := func(key string, content []byte) {
 		record := newMutation(object.Put, key)
 		record.Overwrite, record.Value = object.KeepAccess, clientwire.Value{{Data: content, Length: int64(len(content))}}
 		records = append(records, record)
 	}
+	for index := range targets {
+		key, content := n.EncodeMoveRecord(&targets[index])
+		addRecord(key, content)
+		if replacedID := replacedIDs[targets[index].Key]; replacedID != 0 {
+			// The addresses of the entries still name the replaced directory, so its record leads to the moved one.
+			key, _ = n.EncodeMoveRecord(&clientwire.FileAddress{Key: targets[index].Key, FileID: replacedID})
+			addRecord(key, content)
+		}
+	}
 	return records, conditions, err
+}
+
+// readReplacedDirectories returns, by key, the FileIDs of the directories that targets replace, except those in movedIDs.
+func (n *Namespace) readReplacedDirectories(
+	ctx context.Context, targets []clientwire.FileAddress, movedIDs map[string]uint64,
+) (map[string]uint64, error) {
+	var keys []string
+	for _, target := range targets {
+		if object.IsDirectory(target.Key) {
+			keys = append(keys, target.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	directories, err := n.store.ReadInfos(ctx, keys)
+	if err != nil {
+		return nil, fmt.Errorf("read the destinations of a move: %w", err)
+	}
+	isMoved, replacedIDs := make(map[uint64]bool), make(map[string]uint64)
+	for _, fileID := range movedIDs {
+		isMoved[fileID] = true
+	}
+	for index, key := range keys {
+		if fileID := directories[index].FileID; !isMoved[fileID] {
+			replacedIDs[key] = fileID
+		}
+	}
+	return replacedIDs, nil
 }
 
 // readAncestorIDs completes targets, and returns the conditions under which the result holds. fileIDs

@@ -5,11 +5,9 @@ import (
 	"os"
 	"testing"
 
-	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
-	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestDescriptorFollowsRenameAfterClientHasMovedItsDirectory(t *testing.T) {
@@ -17,10 +15,14 @@ func TestDescriptorFollowsRenameAfterClientHasMovedItsDirectory(t *testing.T) {
 	a, b, store := startMount(t, cluster.WriteConfig(0)), startMount(t, cluster.WriteConfig(1)), cluster.NewClient(t, 2)
 	check(t, os.Mkdir(a.getPath("new"), 0o755))
 	a.write("new/log", "1")
-	opened := a.open("new/log", unix.O_WRONLY|unix.O_APPEND)
+	opened, directory := a.open("new/log", unix.O_WRONLY|unix.O_APPEND), a.open("new", unix.O_RDONLY)
 	must(store.Rename(t.Context(), "new/log", "current/log"))
+	// This mount never sees the directory that moves.
+	later := startMount(t, cluster.WriteConfig(2)).open("current/log", unix.O_WRONLY|unix.O_APPEND)
 	must(store.Rename(t.Context(), "new/", "current/"))
 	check(t, os.Rename(b.getPath("current"), b.getPath("archive")))
-	err := errors.Join(getError(opened.WriteString("2")), opened.Sync(), opened.Close())
-	expectedfailure.Run(t, "A descriptor loses its file after the client has moved its directory", func(t require.TestingT) { require.NoError(t, err) })
+	check(t, errors.Join(getError(opened.WriteString("2")), opened.Sync(), opened.Close(), getError(later.WriteString("3")), later.Close()))
+	b.expectContent("archive/log", "123")
+	check(t, unix.Mkdirat(int(directory.Fd()), "child", 0o755))
+	b.expectNames("archive", "child log")
 }

@@ -71,12 +71,18 @@ func (f *fileSearch) addPrefixes(key string) (isAdded bool) {
 // applyLatestMove returns the target of the latest move record of at, or else at. It
 // loads the records of the ancestors in the same round trip.
 func (f *fileSearch) applyLatestMove(at clientwire.FileAddress) clientwire.FileAddress {
+	return f.applyLatestRecord(at, false)
+}
+
+// applyLatestRecord is applyLatestMove. If isAncestor, the result may be the directory that has replaced at and taken over its entries.
+func (f *fileSearch) applyLatestRecord(at clientwire.FileAddress, isAncestor bool) clientwire.FileAddress {
+	fileID := at.FileID
 	var keys, ancestorKeys []string
 	for _, prefix := range f.prefixes {
 		keys = append(keys, clientwire.GetFileIDKey(clientwire.GetMovePrefix(at.Key), prefix, at.FileID))
 		const maxPrefetchedCount = 8
-		for _, fileID := range at.AncestorIDs[:min(len(at.AncestorIDs), maxPrefetchedCount)] {
-			ancestorKeys = append(ancestorKeys, clientwire.GetFileIDKey(clientwire.DirectoryMovePrefix, prefix, fileID))
+		for _, ancestorID := range at.AncestorIDs[:min(len(at.AncestorIDs), maxPrefetchedCount)] {
+			ancestorKeys = append(ancestorKeys, clientwire.GetFileIDKey(clientwire.DirectoryMovePrefix, prefix, ancestorID))
 		}
 	}
 	f.loadRecords(append(ancestorKeys, keys...)...)
@@ -89,7 +95,7 @@ func (f *fileSearch) applyLatestMove(at clientwire.FileAddress) clientwire.FileA
 		target, isValid := f.decodeMove(key, record)
 		// A credential cannot move an object out of its prefix.
 		isInside := strings.HasPrefix(strings.TrimPrefix(target.Key, object.RemovedPrefix), f.prefixes[index])
-		if isValid && isInside && target.FileID == at.FileID {
+		if isValid && isInside && (target.FileID == fileID || isAncestor && object.IsDirectory(target.Key)) {
 			at, latestVersion = target, record.Version
 		}
 	}
@@ -120,7 +126,10 @@ func (f *fileSearch) decodeMove(key string, record *object.Record) (target clien
 func (f *fileSearch) traceMoves(file clientwire.FileAddress) string {
 	var suffix string
 	for depth := 0; depth <= object.MaxKeyDepth && len(suffix) <= object.MaxKeyLength; depth++ {
-		file = f.applyLatestMove(file)
+		fileID := file.FileID
+		if file = f.applyLatestRecord(file, suffix != ""); file.FileID != fileID {
+			continue
+		}
 		parent := object.GetParent(file.Key)
 		if parent == "" || len(file.AncestorIDs) == 0 {
 			return file.Key + suffix
