@@ -68,6 +68,7 @@ func (fs *attributeServer) getExtendedAttribute(r *request) error {
 	case !isSupportedAttribute(name):
 		return unix.EOPNOTSUPP
 	}
+	fs.nodes.NoteAttributeRead(r.NodeId, name)
 	found, err := fs.readExtendedAttributes(r)
 	if err == nil {
 		err = permission.CheckAccess(&r.Caller, found.Key, &found.Info, unix.R_OK)
