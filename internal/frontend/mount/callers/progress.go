@@ -37,23 +37,40 @@ func ReadActivity(directory string) (state string, tickCount uint64) {
 	return state, tickCount
 }
 
+// IsKernelThread reports whether the thread has no user mode, as the worker of a loop device. Those of io_uring do not count.
+func IsKernelThread(threadID uint32) bool {
+	const kernelThreadFlag = 0x200000
+	return readStatFields(fmt.Sprintf("%d/task/%d", threadID, threadID)).getNumber(flagsIndex)&kernelThreadFlag != 0
+}
+
+// statFields are those of a stat file that follow the command's name, which may contain anything.
+type statFields [][]byte
+
+const stateIndex, flagsIndex, userTimeIndex, systemTimeIndex, signalsIndex = 0, 6, 11, 12, 28
+
+func readStatFields(directory string) statFields {
+	status, _ := os.ReadFile("/proc/" + directory + "/stat")
+	return bytes.Fields(status[bytes.LastIndexByte(status, ')')+1:])
+}
+
+// getNumber returns zero for a field that is absent.
+func (f statFields) getNumber(index int) (number uint64) {
+	if index < len(f) {
+		number, _ = strconv.ParseUint(string(f[index]), 10, 64)
+	}
+	return number
+}
+
 // readStat also reports whether the thread has begun to exit or has SIGKILL pending. The
 // kernel sends that to each thread whatever ends the process.
 func readStat(directory string) (state string, tickCount uint64, isExiting bool) {
-	// The fields follow the command's name, which may contain anything.
-	const stateIndex, flagsIndex, userTimeIndex, systemTimeIndex, signalsIndex = 0, 6, 11, 12, 28
 	const exitingFlag = 0x4
-	status, _ := os.ReadFile("/proc/" + directory + "/stat")
-	fields := bytes.Fields(status[bytes.LastIndexByte(status, ')')+1:])
+	fields := readStatFields(directory)
 	if directory == "" || len(fields) <= signalsIndex {
 		return "", 0, false
 	}
-	getNumber := func(index int) uint64 {
-		number, _ := strconv.ParseUint(string(fields[index]), 10, 64)
-		return number
-	}
-	isExiting = getNumber(flagsIndex)&exitingFlag != 0 || getNumber(signalsIndex)&(1<<(unix.SIGKILL-1)) != 0
-	return string(fields[stateIndex]), getNumber(userTimeIndex) + getNumber(systemTimeIndex), isExiting
+	isExiting = fields.getNumber(flagsIndex)&exitingFlag != 0 || fields.getNumber(signalsIndex)&(1<<(unix.SIGKILL-1)) != 0
+	return string(fields[stateIndex]), fields.getNumber(userTimeIndex) + fields.getNumber(systemTimeIndex), isExiting
 }
 
 // IsExitBlocked reports whether the process has threads left, all of which sleep in their exit.

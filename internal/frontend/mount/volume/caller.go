@@ -1,6 +1,8 @@
 package volume
 
 import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
@@ -15,6 +17,9 @@ func (c Caller) GetReadOffset() (int64, error) {
 	call, err := callers.Inspect(c.Request)
 	if err != nil {
 		return 0, err
+	} else if call.IsAsynchronous() && callers.IsKernelThread(c.Pid) {
+		// A block device promises no atomicity across requests, so each counts as a call.
+		return int64(fusedevice.GetInput[fuse.ReadIn](c.Request).Offset), nil
 	}
 	return call.GetReadOffset()
 }
