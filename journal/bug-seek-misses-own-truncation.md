@@ -5,4 +5,5 @@
 - **Fix.** That lookup uses the size of the seek's reply.
 - **Cost.** None.
 - **Test.** `TestSeekToEndFollowsOwnRewriteAfterTransfer`.
-- **Remains.** If another process reads through the same kernel inode, the size stays the committed one, because a lower one would end its transfers early.
+- **Second fix.** If another process reads through the same kernel inode, a lower size would end its transfers early, and the seek returned the committed one. It now gets `ESTALE`
+  (`TestSeekToEndBesideOtherReaderGivesNoOldSize`). The only right answer would need a commit of the unfinished rewrite.

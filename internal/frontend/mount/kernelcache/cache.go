@@ -77,6 +77,8 @@ type PageState struct {
 	isBypassing atomic.Bool
 	// isSwitched says that this depends on the O_DIRECT that the mount has set.
 	isSwitched atomic.Bool
+	// unmappedVersion is a mapped version after whose rewrite the opener had no mapping, or zero.
+	unmappedVersion atomic.Uint64
 	// isStatWaiting says that its opener is in WaitForOlderMappers.
 	isStatWaiting atomic.Bool
 }

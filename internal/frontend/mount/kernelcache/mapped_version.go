@@ -74,7 +74,7 @@ func (p *pageRead) findKeptVersion(r Caller, mapped *fstree.Record, current *cli
 		return current.Size <= version.Size || version == mapped && p.End <= version.Size ||
 			p.fitsMappings(r, version, current.Size)
 	}
-	if isNeeded(mapped) && !p.mayHaveNewMapping(r, mapped.FileID, seenVersion > mapped.Version) {
+	if isNeeded(mapped) && !p.mayHaveNewMapping(r, mapped, seenVersion > mapped.Version) {
 		return mapped
 	}
 	// The length of a new mapping is usually the size from fstat, which only that version fills.
@@ -98,8 +98,9 @@ func (p *pageRead) fitsMappings(r Caller, version *fstree.Record, currentSize in
 }
 
 // mayHaveNewMapping reports whether the node's pages have been dropped, and either a caller has
-// seen a newer version or nothing but an mmap by this caller explains the drop.
-func (p *pageRead) mayHaveNewMapping(r Caller, fileID uint64, isNewerVersionSeen bool) bool {
+// seen a newer version or nothing but an mmap after the rewrite explains the drop.
+func (p *pageRead) mayHaveNewMapping(r Caller, mapped *fstree.Record, isNewerVersionSeen bool) bool {
+	isNewerVersionSeen = isNewerVersionSeen || p.handle.pageState.unmappedVersion.Load() == uint64(mapped.Version)
 	others := p.cache.nodes.getReaders(p.node, p.handle)
 	if len(others) > 0 {
 		// Later opens must not make each other's mappings move.
@@ -112,7 +113,8 @@ func (p *pageRead) mayHaveNewMapping(r Caller, fileID uint64, isNewerVersionSeen
 	mappedDropCount := p.pages.mappedDropCount
 	hasOtherCause := p.pages.notificationCount > 0
 	p.pages.mutex.Unlock()
-	hasOtherCause = hasOtherCause ||
+	// The open or mmap of another process may have preceded the rewrite.
+	hasOtherCause = hasOtherCause || p.pages.outdated.Load() != mapped &&
 		slices.ContainsFunc(others, func(h *OpenFile) bool { return h.openerThreadID != p.handle.openerThreadID })
 	if len(offsets) == 0 || hasOtherCause && !isNewerVersionSeen {
 		return false
@@ -122,7 +124,30 @@ func (p *pageRead) mayHaveNewMapping(r Caller, fileID uint64, isNewerVersionSeen
 		return !isRequested && p.cache.config.Kernel.HasPage(r.GetContext(), p.node.ID, offset)
 	})
 	return !hasPages &&
-		(isNewerVersionSeen || p.pages.dropCount.Load() == mappedDropCount && callers.CountDescriptors(r.GetThreadID(), fileID) > 0)
+		(isNewerVersionSeen || p.pages.dropCount.Load() == mappedDropCount && callers.CountDescriptors(r.GetThreadID(), mapped.FileID) > 0)
+}
+
+// noteOutdatedMappings follows a poll that has found mapped rewritten. It records what tells a later mmap from an earlier one.
+func (c *Cache) noteOutdatedMappings(n *Node, mapped *fstree.Record) {
+	pages := n.getPages()
+	if pages.outdated.Load() == mapped {
+		return
+	}
+	pages.mutex.Lock()
+	offsets, mappers := pages.mappedOffsets, maps.Clone(pages.mappers)
+	pages.mutex.Unlock()
+	for _, h := range c.nodes.getReaders(n, nil) {
+		if _, isMapper := mappers[h]; !isMapper && h.pageState.unmappedVersion.Load() != uint64(mapped.Version) {
+			if _, isMapped := callers.GetMappedEnd(h.openerThreadID, mapped.FileID); !isMapped {
+				h.pageState.unmappedVersion.Store(uint64(mapped.Version))
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(c.config.Context, maxKernelWait)
+	defer cancel()
+	if slices.ContainsFunc(offsets, func(offset int64) bool { return c.config.Kernel.HasPage(ctx, n.ID, offset) }) && ctx.Err() == nil {
+		pages.outdated.Store(mapped)
+	}
 }
 
 // unpinForTransfer moves the mappings to the content of a transfer that needs the node's pages.

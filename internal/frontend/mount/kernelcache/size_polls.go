@@ -108,11 +108,28 @@ func (c *Cache) pollSizes(due []*OpenFile) {
 			continue
 		}
 		c.checkMappings(n, &result.Info)
-		if !f.IsDirty() && result.Size > c.nodes.GetSize(n) {
-			n.poll.applyResult(func() { c.SyncSize(fstree.BackgroundTask{Ctx: c.config.Context}, n, f, &result.Info) })
+		if c.applyPolledSize(n, f, &result.Info) {
 			due[index].sizeWatch = sizeWatch{changedAt: clock.Now()}
 		}
 	}
+}
+
+// applyPolledSize reports whether committed is longer than the cached size of n, and still a part of f.
+func (c *Cache) applyPolledSize(n *Node, f Content, committed *clientcore.Info) (hasGrown bool) {
+	if f.IsDirty() {
+		// The size omits the buffered appends, because a commit in flight may have added them to committed.
+		_, fileID := f.GetLocation()
+		if visible := f.ApplyChanges(*committed); committed.FileID != fileID || visible.Generation == 0 || visible.Size < committed.Size {
+			return false
+		}
+		// Steady writes would make the kernel ignore every lookup through their descriptor.
+		f = nil
+	}
+	if committed.Size <= c.nodes.GetSize(n) {
+		return false
+	}
+	n.poll.applyResult(func() { c.SyncSize(fstree.BackgroundTask{Ctx: c.config.Context}, n, f, committed) })
+	return true
 }
 
 // checkMappings takes the polled state of the file of n. Neither mmap nor F_SETFL sends a request, so
@@ -121,6 +138,9 @@ func (c *Cache) checkMappings(n *Node, current *clientcore.Info) {
 	mapped, pages := n.GetMappedVersion(), n.pages.Load()
 	hasOutdatedPages := mapped != nil && mapped.Version < current.Version &&
 		pages.bypassedVersion.Swap(uint64(current.Version)) != uint64(current.Version)
+	if mapped != nil && mapped.Generation < current.Generation {
+		c.noteOutdatedMappings(n, mapped)
+	}
 	for _, h := range c.nodes.getReaders(n, nil) {
 		if hasOutdatedPages {
 			_, _ = callers.BypassPageCache(h.openerThreadID, current.FileID)

@@ -204,12 +204,17 @@ func (c *Cache) SyncSizeAtSeek(r Caller, open *OpenFile, found *fstree.Entry) (e
 		c.SyncSize(r, n, nil, new(markReplacement(f, found.Info)))
 	}
 	if f != nil && (hasPages || found.Size != c.nodes.GetSize(n)) {
-		if found.WriteBuffer != nil && !f.IsDirty() && !c.nodes.hasOtherReader(n, r.GetThreadID()) {
-			// The caller sees its own rewrite through another descriptor. The lookup would find the committed size.
+		// The caller may see its own rewrite through another descriptor. The lookup would find the committed size.
+		seesOtherContent := found.WriteBuffer != nil && !f.IsDirty()
+		if seesOtherContent && !c.nodes.hasOtherReader(n, r.GetThreadID()) {
 			open.forcedSize.Store(new(found.Size))
 			defer open.forcedSize.Store(nil)
 		}
 		err = c.refreshSize(r, open)
+		if err == nil && seesOtherContent && open.refreshedSize.Load() != found.Size && !fstree.IsAppending(open.Flags) && f.HasRewrites() {
+			// The size of the rewrite would end the transfers of the other reader early.
+			return unix.ESTALE
+		}
 	}
 	if f == nil || isUnreachable(err) {
 		c.nodes.SetSize(n, found.Size)
