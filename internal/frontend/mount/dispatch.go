@@ -131,6 +131,9 @@ func (fs *fileSystem) handleRequest(r *request) unix.Errno {
 }
 
 func (fs *fileSystem) runOperation(r *request) error {
+	if err := fs.checkViewBypass(r); err != nil {
+		return err
+	}
 	switch {
 	case r.IsResent() && r.Opcode == fusedevice.OpRead && !fs.files.canRepeatRead(r):
 		return unix.ECONNABORTED

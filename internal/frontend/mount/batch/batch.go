@@ -87,7 +87,7 @@ func Run(ctx context.Context, directory string, program *exec.Cmd, isRelaxed boo
 	}
 	err = errors.Join(err, context.Cause(ctx))
 	state, _ := os.ReadFile(controlPath)
-	if strings.Contains(string(state), view.ErrViewPathStored.Error()) {
+	if strings.Contains(string(state), view.ErrViewPathStored.Error()) || strings.Contains(string(state), view.ErrViewBypassed.Error()) {
 		return fmt.Errorf("nothing was committed: %s; with CAP_SYS_ADMIN, %s runs under the path %q instead",
 			strings.TrimSpace(strings.TrimPrefix(string(state), "failed: ")), program.Args[0], filepath.Join(root, relativePath))
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +35,8 @@ type Directory struct {
 	views   map[string]*Transaction
 	records viewRecords
 	cohorts cohortTable
+	// unboundViews points to an immutable list, or is nil.
+	unboundViews atomic.Pointer[[]unboundView]
 }
 
 // NewDirectory returns a directory without views.
@@ -87,7 +90,7 @@ func (d *Directory) Add(r *request, at fstree.Address, attributes clientcore.Att
 	case len(d.views) >= maxViewCount && !d.evictLostView():
 		return fstree.Entry{}, unix.EBUSY
 	}
-	attributes.Mode = viewRootMode
+	attributes.Mode, attributes.Extended = viewRootMode, describeCreator(name, r.Pid)
 	t := newTransaction(d.volume, name, attributes)
 	if err := d.addView(t); err != nil {
 		return fstree.Entry{}, err
@@ -113,6 +116,7 @@ func (d *Directory) Remove(r *request, target *fstree.Entry) error {
 func (d *Directory) deleteView(t *Transaction) {
 	if d.views[t.name] == t {
 		delete(d.views, t.name)
+		d.indexUnboundView(t)
 		d.records.Release(t.slotIndex)
 	}
 }

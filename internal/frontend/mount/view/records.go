@@ -60,6 +60,7 @@ func (d *Directory) addView(t *Transaction) error {
 		return fmt.Errorf("record view %q: %w", t.name, err)
 	}
 	d.views[t.name] = t
+	d.indexUnboundView(t)
 	return nil
 }
 
