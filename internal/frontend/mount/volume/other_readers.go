@@ -46,8 +46,12 @@ func (v *Volume) FindDirtyFiles(key string, fileID uint64) []*File {
 // writes that ordinary calls on this mount could see by then.
 func (v *Volume) HasWriteBuffer(key string, fileID uint64, startedAt time.Duration) bool {
 	return len(v.FindDirtyFiles(key, fileID)) > 0 || v.losses.ranges.IsUnreported(fileID) ||
-		v.writeBufferEndTimes.getTime(fileID).Load() >= int64(startedAt) ||
-		v.writeBufferEndTimes.getTime(xxh3.HashString(key)).Load() >= int64(startedAt)
+		v.hasWriteBufferEnded(fileID, startedAt) || v.hasWriteBufferEnded(xxh3.HashString(key), startedAt)
+}
+
+// hasWriteBufferEnded is false if no write buffer with hash, its FileID or that of its key, has ended since the clock time since.
+func (v *Volume) hasWriteBufferEnded(hash uint64, since time.Duration) bool {
+	return v.writeBufferEndTimes.getTime(hash).Load() >= int64(since)
 }
 
 // SettleWriteBuffers orders the earlier writes of descriptors before a direct commit. It returns

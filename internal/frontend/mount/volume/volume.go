@@ -131,14 +131,20 @@ func (v *Volume) Stat(r *request, at fstree.Address) (fstree.Entry, error) {
 	if fstree.IsDirectoryKey(at.Key) {
 		return v.GetDirectory(r, at)
 	}
-	result, open, err := v.findFile(r, &at)
-	if err != nil {
-		return fstree.Entry{}, err
+	startedAt := clock.Now()
+	for isFirst := true; ; isFirst = false {
+		result, open, err := v.findFile(r, &at)
+		if err != nil {
+			return fstree.Entry{}, err
+		}
+		if open != nil && (result == nil || open.isDirty.Load()) {
+			return open.Stat(r)
+		}
+		// The fetch may have preceded a commit of earlier writes. The second one follows it.
+		if !isFirst || !v.hasWriteBufferEnded(at.FileID, startedAt) {
+			return v.NewEntry(at, result.Info), nil
+		}
 	}
-	if open != nil && (result == nil || open.isDirty.Load()) {
-		return open.Stat(r)
-	}
-	return v.NewEntry(at, result.Info), nil
 }
 
 // List implements fstree.Tree.
