@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -8,6 +9,7 @@ import (
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
+	"tierstore.example/tierstore/internal/frontend/mount/kernelcache"
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
@@ -29,12 +31,17 @@ func (fs *fileServer) writeAndNoteSize(r *request) error {
 	if err != nil {
 		return err
 	}
-	cachedSize := fs.nodes.GetSize(open.Node)
-	if cachedSize == int64(input.Offset) || cachedSize < 0 {
-		r.CallState = volume.WriteAtCachedSize{IsUnknown: cachedSize < 0}
+	offset := int64(input.Offset)
+	cachedSize, relation := fs.nodes.GetSize(open.Node), fs.nodes.RelateToCachedSize(open.Node, offset)
+	if relation != kernelcache.NotCachedSize {
+		r.CallState = volume.WriteAtCachedSize{IsUnknown: relation == kernelcache.PossiblyCachedSize}
 	}
 	err = fs.writeFile(r)
-	if failed := getFailedExtension(r); err != nil && int64(input.Offset)+int64(input.Size) > cachedSize {
+	if errors.Is(err, unix.ESTALE) && relation != kernelcache.NotCachedSize && cachedSize >= 0 && cachedSize != offset {
+		fs.cache.ExcludeFormerSize(r, open, offset)
+	}
+	mayExtend := relation != kernelcache.NotCachedSize || offset+int64(input.Size) > cachedSize
+	if failed := getFailedExtension(r); err != nil && mayExtend {
 		failed.Store(input.Fh)
 	} else if failed.Load() == input.Fh {
 		failed.Store(0)
@@ -56,8 +63,8 @@ func (t *target) answerRollback(r *request, input *fuse.SetAttrIn) (isDone bool,
 	}
 	// A write may also fail without a request, or in an earlier worker. Only the size then tells the rollback from IORING_OP_FTRUNCATE.
 	isRollback := err == nil && (call.IsSubmission() || call.IsAsynchronous() && followsFailure)
-	cachedSize := t.fs.nodes.GetSize(t.node)
-	if !isRollback && !followsFailure && cachedSize >= 0 && cachedSize != int64(input.Size) {
+	mayBeCachedSize := t.fs.nodes.GetSize(t.node) < 0 || t.fs.nodes.RelateToCachedSize(t.node, int64(input.Size)) == kernelcache.RecentlyCachedSize
+	if !isRollback && !followsFailure && !mayBeCachedSize {
 		return false, nil
 	}
 	found, err := t.stat(r)

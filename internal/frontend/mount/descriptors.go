@@ -160,7 +160,7 @@ func (fs *fileServer) writeFile(r *request) error {
 		fs.nodes.SetSize(open.Node, previousSize)
 	} else {
 		// A concurrent stat may have recorded the size from before the write.
-		fs.nodes.RaiseSize(open.Node, end)
+		fs.nodes.NoteWrittenEnd(open.Node, end)
 		fs.nodes.NoteWrite(open)
 	}
 	return err

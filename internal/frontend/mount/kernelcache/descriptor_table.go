@@ -91,7 +91,7 @@ func (t *Table) AddFile(threadID uint32, n *Node, opened fstree.Descriptor, foun
 		n.generation = found.Generation
 	}
 	if flags&unix.O_TRUNC != 0 {
-		n.setSize(0)
+		n.setCertainSize(0)
 	}
 	if pages := n.pages.Load(); pages != nil {
 		pages.dropCount.Add(1)

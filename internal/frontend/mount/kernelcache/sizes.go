@@ -259,10 +259,15 @@ func (open *OpenFile) seesCommittedSize() bool {
 func (t *Table) RaiseSize(n *Node, size int64) int64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return n.raiseSize(size)
+}
+
+// raiseSize requires Table.mutex.
+func (n *Node) raiseSize(size int64) int64 {
 	n.resizeCount.Add(1)
 	previousSize := n.size
 	if previousSize != unknownSize {
-		n.setSize(max(previousSize, size))
+		n.storeSize(max(previousSize, size))
 	}
 	return previousSize
 }
@@ -283,6 +288,19 @@ func (t *Table) SetSize(n *Node, size int64) {
 
 // setSize requires Table.mutex.
 func (n *Node) setSize(size int64) {
+	if size != n.size && n.size != unknownSize && n.FileType == unix.S_IFREG {
+		n.addFormerSize()
+	}
+	n.storeSize(size)
+}
+
+// setCertainSize is setSize for a size that the kernel applies in any case, under the inode's lock.
+func (n *Node) setCertainSize(size int64) {
+	n.storeSize(size)
+	n.formerSizes = nil
+}
+
+func (n *Node) storeSize(size int64) {
 	if n.pages.Load() == nil {
 		n.maxSize = 0
 	}
@@ -297,6 +315,8 @@ func (c *Cache) getMaxSize(n *Node) int64 {
 
 // NoteResize precedes a reply whose size the kernel applies in any case.
 func (t *Table) NoteResize(n *Node, size int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	n.resizeCount.Add(1)
-	t.SetSize(n, size)
+	n.setCertainSize(size)
 }

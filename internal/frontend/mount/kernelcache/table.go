@@ -55,6 +55,8 @@ type Node struct {
 	// The content and size that the kernel was last told.
 	generation clientcore.Version
 	size       int64
+	// formerSizes has the earlier sizes that the kernel may still use, oldest first.
+	formerSizes []formerSize
 	// maxSize is the largest such size, which the kernel may have kept.
 	maxSize int64
 	// reportedVersion is the oldest version that has all changes which a stat of the node has shown.
@@ -406,7 +408,9 @@ func (t *Table) addLookup(threadID uint32, at *Location, found *fstree.Entry, is
 	parent.History.recordLookup(n)
 	t.updateAddress(n, found)
 	n.isCached = n.isCached || isCached
-	if n != outdated && !n.keepsSizeAtLookup() && (!choice.isForced || !n.hasPagesBeyond(found.Size)) {
+	if n == created {
+		n.setCertainSize(found.Size)
+	} else if n != outdated && !n.keepsSizeAtLookup() && (!choice.isForced || !n.hasPagesBeyond(found.Size)) {
 		n.setSize(found.Size)
 	}
 	return n, n.size

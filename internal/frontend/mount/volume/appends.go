@@ -19,7 +19,7 @@ import (
 
 // WriteAtCachedSize is the CallState of a WRITE request whose offset is the kernel's cached size.
 type WriteAtCachedSize struct {
-	// IsUnknown says that the offset only may be that size, which a crashed worker knew.
+	// IsUnknown says that only the kernel can tell whether the offset is that size.
 	IsUnknown bool
 }
 
