@@ -58,7 +58,9 @@ func (n *Network) handleLinkProbe(request *Request) {
 	}
 	go func() {
 		defer n.linkProbeSlots.Release(1)
-		if err := n.checkConnect(n.ctx, target); err != nil {
+		ctx, cancel := context.WithTimeout(n.ctx, connectTimeout)
+		defer cancel()
+		if err := n.checkConnect(ctx, target); err != nil {
 			request.Fail(err)
 		} else {
 			request.Reply(nil)
@@ -66,9 +68,9 @@ func (n *Network) handleLinkProbe(request *Request) {
 	}()
 }
 
-// checkConnect tests the direct path to node. Its kernel answers, however slow its process is.
+// checkConnect tests the direct path to node until ctx ends. Its kernel answers, however slow its process is.
 func (n *Network) checkConnect(ctx context.Context, node *cluster.Node) error {
-	tcp, err := n.connectDirectly(ctx, node)
+	tcp, err := n.openTCPConnection(ctx, node)
 	if err != nil {
 		return err
 	}
@@ -210,52 +212,47 @@ func (m *linkMonitor) sendPing(id cluster.NodeID) {
 // isOnlyDirectPathDown reports whether this node connects to no target, and the third site connects to one
 // both before and after. A site that starts or stops between two of these checks is thus not taken for a cut link.
 func (m *linkMonitor) isOnlyDirectPathDown() bool {
+	isStillSilent := func() bool { return m.isDetourUp() && m.responder.Load() == 0 }
+	return checkDirectPathFails(isStillSilent, m.startDirectAttempts)
+}
+
+// checkDirectPathFails runs the direct attempts between two calls of isDetourUp. They continue during the second,
+// which needs more of this process's time than they do. A starved process thus does not take its own delay for a cut.
+func checkDirectPathFails(isDetourUp func() bool, startDirectAttempts func() *linkAttempts) bool {
 	start := clock.GetUptime()
-	if !m.isDetourUp() || m.responder.Load() != 0 {
+	if !isDetourUp() {
 		return false
 	}
-	return !m.isDirectPathUp(max(clock.GetUptime()-start, minDirectTimeout)) && m.isDetourUp() && m.responder.Load() == 0
+	direct := startDirectAttempts()
+	defer direct.cancel()
+	return !direct.awaitSuccess(max(clock.GetUptime()-start, minDirectTimeout)) && isDetourUp() && !direct.hasSucceeded.Load()
 }
 
 func (m *linkMonitor) isDetourUp() bool {
 	// An attempt may outlast this step, after which the fields change.
 	targets, relays, offset := m.targets, m.relays, m.silentCount
-	return len(targets) > 0 && m.awaitAnySuccess(len(relays), connectTimeout, func(ctx context.Context, index int) error {
+	if len(targets) == 0 {
+		return false
+	}
+	attempts := startLinkAttempts(m.network.ctx, len(relays), func(ctx context.Context, index int) error {
 		probe := linkProbe{Target: targets[(index+offset)%len(targets)].ID}
 		return m.network.Call(ctx, relays[index].ID, ClassControl, methodProbeLink, &probe, nil)
 	})
+	defer attempts.cancel()
+	return attempts.awaitSuccess(connectTimeout)
 }
 
-func (m *linkMonitor) isDirectPathUp(timeout time.Duration) bool {
+func (m *linkMonitor) startDirectAttempts() *linkAttempts {
 	targets := m.targets
-	return m.awaitAnySuccess(len(targets), timeout, func(ctx context.Context, index int) error {
+	return startLinkAttempts(m.network.ctx, len(targets), func(ctx context.Context, index int) error {
 		return m.network.checkConnect(ctx, targets[index])
 	})
 }
 
-// awaitAnySuccess runs count attempts concurrently. It counts timeout in ticks, so that a pause of this process is no failure.
-func (m *linkMonitor) awaitAnySuccess(count int, timeout time.Duration, attempt func(ctx context.Context, index int) error) bool {
-	const tickCount = 10
-	ctx, cancel := context.WithCancel(m.network.ctx)
-	defer cancel()
-	results := make(chan error, count)
-	for index := range count {
-		go func() { results <- attempt(ctx, index) }()
-	}
-	ticker := time.NewTicker(timeout / tickCount)
-	defer ticker.Stop()
-	for failureCount, elapsedTicks := 0, 0; failureCount < count && elapsedTicks < tickCount; {
-		select {
-		case <-ticker.C:
-			elapsedTicks++
-		case err := <-results:
-			if err == nil {
-				return true
-			}
-			failureCount++
-		}
-	}
-	return false
+func (m *linkMonitor) isDirectPathUp(timeout time.Duration) bool {
+	attempts := m.startDirectAttempts()
+	defer attempts.cancel()
+	return attempts.awaitSuccess(timeout)
 }
 
 // checkReturn selects the direct path once it has passed its probation, or as soon as the detour is of no use.

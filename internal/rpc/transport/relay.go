@@ -60,6 +60,11 @@ func parseServerName(name, prefix string) cluster.NodeID {
 func (n *Network) connectDirectly(ctx context.Context, node *cluster.Node) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
+	return n.openTCPConnection(ctx, node)
+}
+
+// openTCPConnection is connectDirectly without a timeout of its own.
+func (n *Network) openTCPConnection(ctx context.Context, node *cluster.Node) (net.Conn, error) {
 	if err := n.injectRoundTrips(ctx, 1, node); err != nil {
 		return nil, err
 	}
