@@ -82,6 +82,13 @@ func (d *failureDetector) isSuspectedBySiblings(p *peer, reporters []*peer) bool
 	return count >= 2 && d.now-p.heardAt >= timeouts.ShortSilence
 }
 
+// isSuspectedWithoutSiblings reports whether a member suspects the sibling p of this voter, which has missed a heartbeat
+// here too. Outside the roster this voter forms no suspicion of its own, so p can never be suspected by its siblings.
+func (d *failureDetector) isSuspectedWithoutSiblings(p *peer, reporters []*peer) bool {
+	return len(reporters) > 0 && !d.state.IsActive(d.config.Self) && slices.Contains(d.state.Voters, d.config.Self) &&
+		d.getSite(p.id) == d.getSite(d.config.Self) && d.now-p.heardAt >= timeouts.Heartbeat+timeouts.ShortSilence
+}
+
 // updateSuspects sets isDoubted and isSuspected of each peer, and reports whether the latter has changed for any.
 func (d *failureDetector) updateSuspects() (hasChanged bool) {
 	d.hasDoubts = false
@@ -91,7 +98,7 @@ func (d *failureDetector) updateSuspects() (hasChanged bool) {
 		if hasSuspicions && p != d.self && slices.Contains(d.state.Voters, p.id) {
 			reporters = d.listReporters(p)
 		}
-		isSuspected := slices.Contains(reporters, d.self) || d.isSuspectedBySiblings(p, reporters)
+		isSuspected := slices.Contains(reporters, d.self) || d.isSuspectedBySiblings(p, reporters) || d.isSuspectedWithoutSiblings(p, reporters)
 		hasChanged = hasChanged || isSuspected != p.isSuspected
 		p.isDoubted, p.isSuspected = len(reporters) > 0, isSuspected
 		d.hasDoubts = d.hasDoubts || p.isDoubted
