@@ -50,6 +50,7 @@ func (c *Client) TryReadMany(requests []ReadRequest, done func([]Object, error))
 	if !isAcquired {
 		return false
 	}
+	c.pool.ensureMonitor()
 	setFlag(&e.wasUsed)
 	// The caller may reuse its slice before the reply arrives.
 	requests = slices.Clone(requests)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 )
 
 // Thousands of light clients suspect a node together, and a node that is busy with their handshakes looks silent too. So
@@ -20,10 +21,12 @@ const (
 
 var errDialDeferred = fmt.Errorf("not dialled while other nodes fail: %w", errSilent)
 
+func (p *pool) isLight() bool { return p.queue.requestsPerTick.Load() < maxLightRequestsPerTick }
+
 // probeCandidates follows the suspicion of e. Its whole site may be gone, and probing the
 // others now avoids finding out one by one. The caller holds p.mutex.
 func (p *pool) probeCandidates(e *endpoint) (hasDeferred bool) {
-	candidates, isLight := p.getNodes().candidates, p.queue.requestsPerTick.Load() < maxLightRequestsPerTick
+	candidates, isLight := p.getNodes().candidates, p.isLight()
 	// usedDials is indexed by site. A healthy connection leaves no need for a dial.
 	usedDials := make(map[int]int)
 	for _, other := range candidates {
@@ -58,6 +61,27 @@ func (e *endpoint) isUndialled() bool {
 	return e.isDeferred.Load() || e.isHealthy() && !e.isConnected() && !e.isProbing.Load() && !e.wasUsed.Load()
 }
 
+// cancelSpareDials runs one tick. It defers each node whose handshake is late once a node of the same or the client's
+// site serves. A client that starts among thousands thus finishes about one handshake, and not four.
+func (p *pool) cancelSpareDials() {
+	if p.isPinned || !p.isLight() {
+		return
+	}
+	candidates := p.getNodes().candidates
+	for _, e := range candidates {
+		// After a slow start, a failure is most likely a handshake that the node has shed.
+		if e.isHealthy() || e.isConnected() || e.isDeferred.Load() || e == p.preferred || e.hasFailed() && p.monitor.slowStartTicks == 0 {
+			continue
+		}
+		if slices.ContainsFunc(candidates, func(other *endpoint) bool {
+			return other.isHealthy() && other.isConnected() && (other.Site == p.site || other.Site == e.Site)
+		}) {
+			e.isDeferred.Store(true)
+			e.requests.CancelDial()
+		}
+	}
+}
+
 // dialDeferredNode runs one tick. It skips the sites that the route does not lead to, except the client's own.
 func (p *pool) dialDeferredNode() {
 	current := p.route.Load().endpoints
@@ -67,9 +91,14 @@ func (p *pool) dialDeferredNode() {
 		}
 		remainingTicks := &p.monitor.remainingDialTicks
 		if *remainingTicks == 0 {
-			*remainingTicks = deferredDialTicks + rand.N(2*deferredDialTicks)
+			minTicks := deferredDialTicks + slowStartDialFactor*p.monitor.slowStartTicks
+			*remainingTicks = minTicks + rand.N(2*minTicks)
 		}
 		*remainingTicks--
+		if len(current) == 0 {
+			// No node serves, so the longer interval of a slow start does not apply.
+			*remainingTicks = min(*remainingTicks, 3*deferredDialTicks)
+		}
 		if *remainingTicks == 0 {
 			p.startProbe(e)
 		}

@@ -34,7 +34,7 @@ const (
 	// A home that has only reads, which are cheap to repeat, is suspected once a probe has taken
 	// a tick. While maxEarlySuspectCount nodes of its site are silent, overload is the likelier cause.
 	homeSilenceTicks, maxEarlySuspectCount = 3, 2
-	// The monitor stops after this many ticks without a request.
+	// The monitor stops after this many ticks without a request, even if it is not quiet.
 	idleTicks    = 80
 	probeTimeout = time.Second
 	// A probe that takes longer than this lowers the limit of the node's backlog.
@@ -84,8 +84,7 @@ func (h *health) isKnownDown() bool {
 	case <-h.getDownSignal():
 		return true
 	default:
-		cause := h.status.GetCause()
-		return cause != nil && !errors.Is(cause, errSilent)
+		return h.hasFailed()
 	}
 }
 
@@ -98,7 +97,8 @@ func setFlag(flag *atomic.Bool) {
 
 // setHealth records that e is healthy if cause is nil, and unusable otherwise.
 func (p *pool) setHealth(e *endpoint, cause error) {
-	if cause == nil && e.isHealthy() {
+	// The requests that fail with a canceled dial say nothing about the node.
+	if cause == nil && e.isHealthy() || errors.Is(cause, transport.ErrDialCanceled) {
 		return
 	}
 	p.mutex.Lock()
@@ -116,10 +116,11 @@ func (p *pool) setHealth(e *endpoint, cause error) {
 }
 
 func (p *pool) startProbe(e *endpoint) {
+	// A probe that is in flight may have lost its dial to cancelSpareDials. The periodic probes then follow it.
+	e.isDeferred.Store(false)
 	if !e.isProbing.CompareAndSwap(false, true) {
 		return
 	}
-	e.isDeferred.Store(false)
 	nodes := p.getNodes()
 	request := clientwire.HelloRequest{HomesHash: nodes.getHomes(e.Site).getHash()}
 	if !p.hasStaticNodes {
@@ -138,6 +139,7 @@ func (p *pool) startProbe(e *endpoint) {
 			e.weight.Store(uint32(hello.Weight))
 			e.nodeID.Store(uint32(hello.Node))
 			e.isDisconnected.Store(false)
+			e.isDeferred.Store(false)
 			p.applyNodeList(hello.Nodes)
 			e.localPartitions.Store(&hello.LocalPartitions)
 			e.roundTrip.Store(int64(time.Since(start)))
@@ -202,6 +204,9 @@ type monitor struct {
 	probeTimes []int64
 	// remainingDialTicks counts down to the dial of a deferred node. The monitor owns it.
 	remainingDialTicks int
+	startMeter
+	// quietSince is the time at which the monitor stopped before idleTicks, or zero. The monitor owns it.
+	quietSince time.Time
 }
 
 // waitForTick returns once the current tick, if any, has ended. The nodes of a lost site are suspected in
@@ -220,6 +225,7 @@ func (p *pool) isOutageLongerThan(timeout time.Duration) bool {
 	return time.Duration(p.monitor.outageTicks.Load())*monitorInterval >= max(timeout, DefaultTimeout)
 }
 
+// ensureMonitor must also follow the entry of a request in a window, because the monitor may have stopped just before.
 func (p *pool) ensureMonitor() {
 	setFlag(&p.monitor.wasUsed)
 	if !p.monitor.isRunning.Load() && p.monitor.isRunning.CompareAndSwap(false, true) {
@@ -228,6 +234,7 @@ func (p *pool) ensureMonitor() {
 }
 
 func (p *pool) runMonitor() {
+	p.countSkippedTicks()
 	for quietTicks := 0; clock.Sleep(p.ctx, monitorInterval) == nil; quietTicks++ {
 		p.monitor.tickCount.Add(1)
 		isBusy := p.checkEndpoints()
@@ -241,7 +248,10 @@ func (p *pool) runMonitor() {
 		if p.monitor.wasUsed.Swap(false) {
 			quietTicks = 0
 		}
-		if quietTicks > idleTicks {
+		if quietTicks > 0 && p.isQuiet() {
+			p.monitor.quietSince = time.Now()
+		}
+		if quietTicks > idleTicks || !p.monitor.quietSince.IsZero() {
 			p.monitor.isRunning.Store(false)
 			if p.monitor.wasUsed.Load() {
 				p.ensureMonitor()
@@ -291,6 +301,8 @@ func (p *pool) checkEndpoints() (isBusy bool) {
 	p.queue.recordTick(sentCount, queuedCount)
 	p.chooseHomeCount(p.queue.requestRate / monitorInterval.Seconds())
 	p.dialHomes(sentCount)
+	p.measureStart()
+	p.cancelSpareDials()
 	p.dialDeferredNode()
 	p.reviewSlowNodes()
 	return isBusy
@@ -327,7 +339,7 @@ func (p *pool) checkEndpoint(e *endpoint) (isBusy bool) {
 		isBusy = isBusy || window.GetCount() > 0
 	}
 	e.countSilence(e.hasReplied.Swap(false) || !isBusy && !e.isProbing.Load())
-	if e.silentTicks >= p.getSilenceLimit(e) && e.isHealthy() {
+	if e.silentTicks >= p.getSilenceLimit(e)+p.monitor.slowStartTicks && e.isHealthy() {
 		p.setHealth(e, errSilent)
 	}
 	p.checkVoter(e)

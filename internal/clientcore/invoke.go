@@ -274,6 +274,7 @@ func (v *invocation) awaitNode(e *endpoint) {
 }
 
 func (v *invocation) sendRequest(e *endpoint, sequence int64) {
+	v.pool.ensureMonitor()
 	v.attempts.Start(e)
 	v.awaitNode(e)
 	// Transfers of blocks wait for slots, so their retries replace other attempts and add none.

@@ -51,6 +51,7 @@ type peer interface {
 	Send(method transport.Method, message codec.Message) bool
 	HasSlowLink() bool
 	DisconnectIfIdle() bool
+	CancelDial()
 	Close()
 }
 

@@ -1,6 +1,10 @@
 package transport
 
-import "tierstore.example/tierstore/internal/base/cluster"
+import (
+	"context"
+
+	"tierstore.example/tierstore/internal/base/cluster"
+)
 
 // maxDialCounts bounds, per site, a node's concurrent dials. Hundreds of nodes that all
 // dial each other at once would finish no handshake within its timeout, and then
@@ -31,18 +35,26 @@ func newDialSlots() (slots dialSlots) {
 	return slots
 }
 
-// acquireDialSlot waits for a slot, or until p is closed. Clients, control
+// acquireDialSlot waits for a slot, or until ctx ends. A node's control
 // connections and those to metadata nodes are few and need none.
-func (p *Peer) acquireDialSlot(kind dialKind) (release func()) {
-	if p.isOneOfMany() {
-		slots := p.network.dialSlots[kind][p.site]
-		select {
-		case slots <- struct{}{}:
-			return func() { <-slots }
-		case <-p.ctx.Done():
-		}
+func (p *Peer) acquireDialSlot(ctx context.Context, kind dialKind) (release func()) {
+	switch {
+	case p.network == nil:
+		return processDialSlots.acquire(ctx, clientDialKey{p.getAddress(), p.serverName})
+	case p.isOneOfMany():
+		return acquireSlot(ctx, p.network.dialSlots[kind][p.site])
 	}
 	return func() {}
+}
+
+// acquireSlot waits for room in slots, or until ctx ends.
+func acquireSlot(ctx context.Context, slots chan struct{}) (release func()) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }
+	case <-ctx.Done():
+		return func() {}
+	}
 }
 
 // isOneOfMany reports whether p is among the connections whose number grows with the cluster.

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"runtime"
 	"sync"
 	"time"
@@ -60,6 +61,10 @@ func (q *handshakeQueue) applyTo(config *tls.Config, beforeWait func()) (_ *tls.
 		if hello.ServerName == "" || hello.ServerName == serverNameOfOtherSiteClient {
 			beforeWait()
 			admitted, err = q.waitForAdmission(hello.ServerName == "")
+		}
+		// A client cancels its spare dials, and their key exchanges would delay the others.
+		if s, isSocket := hello.Conn.(*socket); err == nil && isSocket && s.isClosedByPeer() {
+			err = io.EOF
 		}
 		if err != nil {
 			// This suppresses the TLS alert, which earlier releases report as a version mismatch.

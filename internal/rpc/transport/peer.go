@@ -36,6 +36,8 @@ const (
 var (
 	errLinkCut = errors.New("link is cut by fault injection")
 	errIdle    = errors.New("closed for lack of requests")
+	// ErrDialCanceled accompanies ErrNotSent after CancelDial.
+	ErrDialCanceled = errors.New("the dial was canceled")
 )
 
 // Peer is one connection to a node, dialled on first use and again after it
@@ -65,6 +67,8 @@ type Peer struct {
 	// downErr is set while redial runs, and after Close.
 	downErr     error
 	lastUseTime time.Duration
+	// cancelDial ends the latest dialFirst or redial. It is nil before the first.
+	cancelDial context.CancelFunc
 	// rejectedInterval is the redial interval that the last attempt left if it was rejected, and otherwise zero.
 	// Only dialFirst and redial use it, and one of those runs at a time.
 	rejectedInterval time.Duration
@@ -143,6 +147,24 @@ func (p *Peer) DisconnectIfIdle() bool {
 	return true
 }
 
+// CancelDial ends the attempts to connect, if any. The requests that wait for one fail with ErrNotSent, and the next dials again.
+func (p *Peer) CancelDial() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.cancelDial != nil {
+		p.cancelDial()
+	}
+}
+
+// newDialContext precedes dialFirst or redial. The caller holds p.mutex.
+func (p *Peer) newDialContext() (ctx context.Context) {
+	if p.cancelDial != nil {
+		p.cancelDial()
+	}
+	ctx, p.cancelDial = context.WithCancel(p.ctx)
+	return ctx
+}
+
 func (p *Peer) startCall(method Method, request codec.Message, timeout time.Duration, done func([]byte, error)) (*callTable, uint32, error) {
 	c, err := p.getConnection()
 	if err != nil {
@@ -166,7 +188,7 @@ func (p *Peer) getConnection() (*connection, error) {
 		c = p.createConnection()
 		p.current.Store(c)
 		p.isDialing.Store(p.isOneOfMany())
-		go p.dialFirst(c)
+		go p.dialFirst(p.newDialContext(), c)
 	}
 	return c, nil
 }
@@ -179,16 +201,19 @@ func (p *Peer) createConnection() *connection {
 	return c
 }
 
-func (p *Peer) dial(kind dialKind) (*session, error) {
+func (p *Peer) dial(ctx context.Context, kind dialKind) (*session, error) {
 	if p.network != nil && p.network.isCut(p.id) && !p.network.isRelayed(p.site) {
 		return nil, errLinkCut
+	}
+	defer p.acquireDialSlot(ctx, kind)()
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
 	}
 	if p.network == nil {
 		// Picks up a rotated certificate. On failure the previous one is still usable.
 		_ = p.identity.Reload()
 	}
-	defer p.acquireDialSlot(kind)()
-	ctx, cancel := context.WithTimeout(p.ctx, time.Duration(p.getTimeoutFactor())*handshakeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(p.getTimeoutFactor())*handshakeTimeout)
 	defer cancel()
 	established, err := p.dialRoute(ctx)
 	if err != nil || p.network == nil {
@@ -202,17 +227,20 @@ func (p *Peer) dial(kind dialKind) (*session, error) {
 	return established, nil
 }
 
-func (p *Peer) dialFirst(c *connection) {
-	established, err := p.dial(dialFirstAttempt)
+func (p *Peer) dialFirst(ctx context.Context, c *connection) {
+	established, err := p.dial(ctx, dialFirstAttempt)
 	// A cut is silent, so the first attempt lasts as long as a lost SYN would.
 	for deadline := clock.GetUptime() + connectTimeout; errors.Is(err, errLinkCut) && clock.GetUptime() < deadline && p.ctx.Err() == nil; {
 		time.Sleep(cutPollInterval)
-		established, err = p.dial(dialFirstAttempt)
+		established, err = p.dial(ctx, dialFirstAttempt)
 	}
 	if !errors.Is(err, object.ErrPermission) {
 		p.rejectedInterval = 0
 	}
 	p.isDialing.Store(false)
+	if err != nil && ctx.Err() != nil && p.ctx.Err() == nil {
+		err = ErrDialCanceled
+	}
 	if err != nil {
 		c.close(err)
 	} else if c.attach(established) {
@@ -225,10 +253,10 @@ func (p *Peer) dialFirst(c *connection) {
 func (p *Peer) handleClose(c *connection, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.current.CompareAndSwap(c, nil) && (c.socket == nil || errors.Is(cause, errPeerSilent)) {
+	if p.current.CompareAndSwap(c, nil) && (c.socket == nil && !errors.Is(cause, ErrDialCanceled) || errors.Is(cause, errPeerSilent)) {
 		p.setDown(cause)
 		p.lastUseTime = clock.GetUptime()
-		go p.redial()
+		go p.redial(p.newDialContext())
 	}
 }
 
@@ -247,17 +275,18 @@ func (p *Peer) drawMinInterval() time.Duration {
 	return mean/2 + rand.N(mean+1)
 }
 
-func (p *Peer) redial() {
+func (p *Peer) redial(ctx context.Context) {
 	for interval := max(minRedialInterval, p.rejectedInterval); ; {
 		select {
-		case <-p.ctx.Done():
+		case <-ctx.Done():
+			p.recordAttempt(ctx, ErrDialCanceled)
 			return
 		case <-p.redialNow:
 		case <-time.After(max(interval, p.drawMinInterval())):
 		}
-		established, err := p.dial(dialBackground)
+		established, err := p.dial(ctx, dialBackground)
 		interval = p.getNextInterval(interval, err)
-		c, isFinished := p.recordAttempt(err)
+		c, isFinished := p.recordAttempt(ctx, err)
 		switch {
 		case c != nil && c.attach(established):
 			c.readFrames()
@@ -284,7 +313,7 @@ func (p *Peer) getNextInterval(interval time.Duration, err error) time.Duration 
 }
 
 // recordAttempt returns the new connection after a successful background attempt.
-func (p *Peer) recordAttempt(err error) (c *connection, isFinished bool) {
+func (p *Peer) recordAttempt(ctx context.Context, err error) (c *connection, isFinished bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	switch {
@@ -294,7 +323,7 @@ func (p *Peer) recordAttempt(err error) (c *connection, isFinished bool) {
 		c, p.downErr = p.createConnection(), nil
 		p.current.Store(c)
 		return c, true
-	case clock.GetUptime()-p.lastUseTime > redialIdleTimeout:
+	case ctx.Err() != nil || clock.GetUptime()-p.lastUseTime > redialIdleTimeout:
 		p.downErr = nil
 		return nil, true
 	}

@@ -109,7 +109,7 @@ func (c *connection) usesOtherRoute(isRelayed bool) bool {
 
 // replaceConnection dials a successor of previous, and reads its frames until it fails.
 func (p *Peer) replaceConnection(previous *connection) {
-	established, err := p.dial(dialBackground)
+	established, err := p.dial(p.ctx, dialBackground)
 	if err != nil {
 		previous.isBeingReplaced.Store(false)
 		return

@@ -52,6 +52,16 @@ func (s *socket) getMinRoundTrip() (roundTrip time.Duration) {
 	return roundTrip
 }
 
+// isClosedByPeer reports whether the next read would find the end of the input. It does not wait.
+func (s *socket) isClosedByPeer() (isClosed bool) {
+	// Control fails only on a closed socket.
+	_ = s.raw.Control(func(descriptor uintptr) {
+		count, _, err := unix.Recvfrom(int(descriptor), make([]byte, 1), unix.MSG_PEEK)
+		isClosed = err == nil && count == 0
+	})
+	return isClosed
+}
+
 // delayAcknowledgements lets the next write carry the acknowledgement of what arrives before it.
 func (s *socket) delayAcknowledgements() {
 	// It fails only on a closed socket.

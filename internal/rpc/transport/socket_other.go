@@ -15,6 +15,9 @@ func (*socket) initializeRawSocket() error { return nil }
 // getMinRoundTrip returns zero, which means unknown.
 func (*socket) getMinRoundTrip() time.Duration { return 0 }
 
+// isClosedByPeer returns false, which means unknown.
+func (*socket) isClosedByPeer() bool { return false }
+
 func (*socket) delayAcknowledgements() {}
 
 // fillReadBuffer waits for input and sets s.unread.
