@@ -10,20 +10,19 @@ import (
 type linkAttempts struct {
 	cancel       context.CancelFunc
 	hasSucceeded atomic.Bool
-	// results has room for the result of each attempt.
-	results chan error
+	// ends has room for one value from each attempt.
+	ends chan struct{}
 }
 
 func startLinkAttempts(ctx context.Context, count int, attempt func(ctx context.Context, index int) error) *linkAttempts {
-	a := &linkAttempts{results: make(chan error, count)}
+	a := &linkAttempts{ends: make(chan struct{}, count)}
 	ctx, a.cancel = context.WithCancel(ctx)
 	for index := range count {
 		go func() {
-			err := attempt(ctx, index)
-			if err == nil {
+			if attempt(ctx, index) == nil {
 				a.hasSucceeded.Store(true)
 			}
-			a.results <- err
+			a.ends <- struct{}{}
 		}()
 	}
 	return a
@@ -34,12 +33,12 @@ func (a *linkAttempts) awaitSuccess(timeout time.Duration) bool {
 	const tickCount = 10
 	ticker := time.NewTicker(timeout / tickCount)
 	defer ticker.Stop()
-	for resultCount, elapsedTicks := 0, 0; resultCount < cap(a.results) && elapsedTicks < tickCount && !a.hasSucceeded.Load(); {
+	for endedCount, elapsedTicks := 0, 0; endedCount < cap(a.ends) && elapsedTicks < tickCount && !a.hasSucceeded.Load(); {
 		select {
 		case <-ticker.C:
 			elapsedTicks++
-		case <-a.results:
-			resultCount++
+		case <-a.ends:
+			endedCount++
 		}
 	}
 	return a.hasSucceeded.Load()
