@@ -24,15 +24,18 @@ func writeTree(t *testing.T, directory string) {
 	}
 }
 
-// TestOutsideClients runs each of the AWS CLI, rclone and boto3 that is installed.
+// TestOutsideClients runs each of the AWS CLI, rclone, boto3 and the SDK for JavaScript that is installed.
 func TestOutsideClients(t *testing.T) {
 	hasMount := mount.CheckAvailable() == nil
 	c, key := startCluster(t, localcluster.Options{RoundTrips: localcluster.DefaultRoundTrips, Mount: hasMount})
-	for site, tool := range []struct{ probe, interpreter, script string }{
+	for index, tool := range []struct{ probe, interpreter, script string }{
 		{"command -v aws curl", "bash", "awscli.sh"},
 		{"command -v rclone", "bash", "rclone.sh"},
 		{"python3 -c 'import boto3'", "python3", "boto3_client.py"},
+		{`node -e 'require("@aws-sdk/client-s3")'`, "node", "javascript_client.cjs"},
 	} {
+		const siteCount = 3
+		site := index % siteCount
 		t.Run(tool.script, func(t *testing.T) {
 			t.Parallel()
 			if exec.Command("sh", "-c", tool.probe).Run() != nil {
@@ -47,6 +50,7 @@ func TestOutsideClients(t *testing.T) {
 			command.Env = []string{
 				"PATH=" + os.Getenv("PATH"), "HOME=" + command.Dir, "LC_ALL=C.UTF-8", "AWS_EC2_METADATA_DISABLED=true", "AWS_DEFAULT_REGION=us-east-1",
 				"AWS_ENDPOINT_URL=" + c.GetS3URLs(site)[0], "AWS_ACCESS_KEY_ID=" + key.ID, "AWS_SECRET_ACCESS_KEY=" + key.Secret,
+				"AWS_REGION=us-east-1", "NODE_PATH=" + os.Getenv("NODE_PATH"),
 			}
 			if hasMount {
 				command.Env = append(command.Env, "MOUNT_DIRECTORY="+c.GetMountPath(site))

@@ -52,5 +52,21 @@ assert get_status("GET", signed_url.replace("disposition=", "disposition%3D").re
 pages = s3.get_paginator("list_objects_v2").paginate(Bucket="boto3", PaginationConfig={"PageSize": 1})
 keys = [entry["Key"] for page in pages for entry in page["Contents"]]
 assert keys == ["copy", "large", parameters["Key"]], keys
+
+
+def collect_pages(operation, entries, name, **arguments):
+    """Returns the member name of each entry, from pages of one entry."""
+    pages = s3.get_paginator(operation).paginate(Bucket="boto3", PaginationConfig={"PageSize": 1}, **arguments)
+    return [entry[name] for page in pages for entry in page.get(entries, [])]
+
+
+assert collect_pages("list_objects", "Contents", "Key") == keys
+assert collect_pages("list_objects", "CommonPrefixes", "Prefix", Delimiter="/") == ["presigned/"]
+assert collect_pages("list_object_versions", "Versions", "Key") == keys
+upload_ids = [s3.create_multipart_upload(Bucket="boto3", Key=key)["UploadId"] for key in ("a", "a", "b")]
+assert collect_pages("list_multipart_uploads", "Uploads", "UploadId") == upload_ids
+for number in (1, 3):
+    s3.upload_part(Bucket="boto3", Key="a", UploadId=upload_ids[0], PartNumber=number, Body=b"part")
+assert collect_pages("list_parts", "Parts", "PartNumber", Key="a", UploadId=upload_ids[0]) == [1, 3]
 s3.delete_objects(Bucket="boto3", Delete={"Objects": [{"Key": key} for key in keys]})
 s3.delete_bucket(Bucket="boto3")
