@@ -11,7 +11,7 @@
 - **Cost:** A second key in each such commit, kept for at least 15 minutes.
 - **Not solved:** A request without the header has no identity. While disks are full, a delete has no receipt.
 - **Without the header,** a retry cannot be told from a second write of the same bytes, which must apply. Amazon S3 applies it twice
-  too. `TestRetryWithoutInvocationIDAppliesOnce` is an expected failure.
+  too. `TestRetryWithoutInvocationIDKeepsLaterWrite` is an expected failure.
 
 ## Which clients send the header
 

@@ -28,7 +28,7 @@ carries that parameter too. Both are dropped from a URL.
 
 Two runs cannot be told apart: a client repeats a PUT whose response it lost, or a program deliberately sends the same PUT again within the
 same second, as a presigned URL invites. The bytes are identical, and the second run must write. Amazon has no invocation IDs for this purpose and
-applies both, so this is S3's semantics and no longer a known issue. `TestRepeatedRequestWithoutInvocationIDIsASecondWrite` states it.
+applies both, so this is S3's semantics. `TestRepeatedRequestWithoutInvocationIDIsASecondWrite` states it.
 
 ## The encoding of an old object with copied parts
 
