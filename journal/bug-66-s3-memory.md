@@ -11,4 +11,4 @@
 - **Scripts:** `s3_read_only_key_exhausts_node_memory`, `slow_s3_readers_exceed_memory`.
 - **Cost:** A node with little memory says `SlowDown` before `max_transfers`, and many concurrent downloads each fetch 1 MiB at a
   time.
-- **Not solved:** Request headers are outside the budgets: up to 64 KiB on each of 16,384 connections.
+- **Later:** [Request headers](bug-s3-headers-exceed-memory.md) have a budget too.

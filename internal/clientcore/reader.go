@@ -304,6 +304,23 @@ func (r *Reader) WriteRangeTo(writer io.Writer, offset, length int64) (total int
 	return total, nil
 }
 
+// ReadInRange copies the first bytes of [offset, offset+length), which lies inside the object, and fetches as WriteRangeTo
+// does. No chunk stays referenced between calls, so DropBuffers frees them all.
+func (r *Reader) ReadInRange(buffer []byte, offset, length int64) (int, error) {
+	data, source, err := r.getBytes(r.ctx, offset, length, offset+length)
+	defer source.dropReference()
+	return copy(buffer, data[:min(int64(len(data)), length)]), err
+}
+
+// GetLayoutSize returns about the bytes of memory that the loaded layout takes.
+func (r *Reader) GetLayoutSize() (size int64) {
+	const segmentCost = 256
+	for _, segment := range r.getLayout() {
+		size += segmentCost + int64(len(segment.Data))
+	}
+	return size
+}
+
 // GetTier returns the farthest tier that has served the reader.
 func (r *Reader) GetTier() Tier {
 	r.mutex.Lock()

@@ -114,6 +114,32 @@ func (u *Uploader) ReadFrom(reader io.Reader) (total int64, _ error) {
 	}
 }
 
+// WriteBlock starts uploading data, of up to clientwire.BlockSize bytes, after the buffer. It takes ownership of data.
+func (u *Uploader) WriteBlock(data []byte) error {
+	if _, err := u.ShrinkBuffer(0); err != nil {
+		return err
+	}
+	u.buffer = data
+	return u.sendBuffer()
+}
+
+// ShrinkBuffer frees the unused part of the buffer, or uploads it if it holds more than maxSize bytes. It returns the bytes that stay allocated.
+func (u *Uploader) ShrinkBuffer(maxSize int) (_ int64, err error) {
+	if len(u.buffer) > maxSize {
+		err = u.sendBuffer()
+	} else if previous := u.buffer; cap(previous) == clientwire.BlockSize {
+		u.buffer = append([]byte(nil), previous...)
+		u.recycleBuffer(previous)
+	}
+	return int64(cap(u.buffer)), err
+}
+
+func (u *Uploader) recycleBuffer(buffer []byte) {
+	if cap(buffer) == clientwire.BlockSize {
+		u.client.blockBuffers.Put((*[clientwire.BlockSize]byte)(buffer[:clientwire.BlockSize]))
+	}
+}
+
 // sendBuffer starts uploading the buffer as one block.
 func (u *Uploader) sendBuffer() error {
 	if err := u.client.acquireUploadSlot(u.ctx, u.size == 0); err != nil {
@@ -131,9 +157,7 @@ func (u *Uploader) sendBuffer() error {
 	u.mutex.Unlock()
 	u.inFlight.Go(func() {
 		segment, err := u.uploadBlock(data, isFirstBlock)
-		if cap(data) == clientwire.BlockSize {
-			u.client.blockBuffers.Put((*[clientwire.BlockSize]byte)(data[:clientwire.BlockSize]))
-		}
+		u.recycleBuffer(data)
 		if err != nil {
 			u.cancel(err)
 			return

@@ -34,6 +34,14 @@ func (r *request) runInRequestSlot(serve func() error) error {
 		limit, _ := r.requests.GetUsage()
 		return newError(codeSlowDown, "requests in progress reached their limit, now %d and at most max_requests", limit)
 	}
-	defer r.requests.Release(1)
+	r.hasRequestSlot = true
+	defer r.releaseRequestSlot()
 	return serve()
+}
+
+func (r *request) releaseRequestSlot() {
+	if r.hasRequestSlot {
+		r.hasRequestSlot = false
+		r.requests.Release(1)
+	}
 }

@@ -21,6 +21,7 @@ import (
 // body is a decoded request body. Read returns io.EOF only after the length,
 // signatures and digests have all matched.
 type body struct {
+	request    *request
 	source     io.Reader
 	chunks     *chunkedReader
 	controller *http.ResponseController
@@ -40,7 +41,7 @@ type body struct {
 // openBody prepares to verify the body. If checksumDescribesBody, it computes the
 // checksum that the request declares, or else that of defaultAlgorithmName.
 func (r *request) openBody(checksumDescribesBody bool, defaultAlgorithmName string) (*body, error) {
-	b := &body{source: r.Body, controller: http.NewResponseController(r.writer), expectedSize: r.ContentLength, md5Hash: md5.New()}
+	b := &body{request: r, source: r.Body, controller: http.NewResponseController(r.writer), expectedSize: r.ContentLength, md5Hash: md5.New()}
 	b.timeout = r.bodyTimeout
 	if err := b.prepareDecoding(r.Header, r.signature); err != nil {
 		return nil, err
@@ -122,10 +123,31 @@ func (b *body) prepareChecksum(header http.Header, defaultAlgorithmName string) 
 	return err
 }
 
-func (b *body) Read(buffer []byte) (int, error) {
+// Read fills buffer, so that a client which sends a few bytes at a time counts as slow.
+func (b *body) Read(buffer []byte) (count int, _ error) {
 	if b.err != nil {
 		return 0, b.err
 	}
+	b.request.waitForClient(func() {
+		for count < len(buffer) && b.err == nil {
+			count += b.readOnce(buffer[count:])
+		}
+	})
+	isComplete := errors.Is(b.err, io.EOF)
+	if b.err != nil && !isComplete {
+		// A failed read ends the request's context, so a write of the bytes would hide the cause.
+		return 0, b.err
+	}
+	err := b.request.resume()
+	if err == nil && isComplete {
+		err = b.request.restoreRequestSlot()
+	}
+	b.err = cmp.Or(err, b.err)
+	return count, b.err
+}
+
+// readOnce sets b.err.
+func (b *body) readOnce(buffer []byte) int {
 	deadline := time.Now().Add(b.timeout)
 	// This fails only on a closed connection, which the read reports.
 	_ = b.controller.SetReadDeadline(deadline)
@@ -150,7 +172,7 @@ func (b *body) Read(buffer []byte) (int, error) {
 		// another error it reads the rest of the body before it responds, which needs the deadline.
 		_ = b.controller.SetReadDeadline(time.Time{})
 	}
-	return count, b.err
+	return count
 }
 
 // verifyDigests returns io.EOF if every declared digest matches.
@@ -186,9 +208,23 @@ func (b *body) verifyDigests() error {
 func (b *body) readAll(limit int64) ([]byte, error) {
 	if b.expectedSize <= limit {
 		buffer := bytes.NewBuffer(make([]byte, 0, min(max(b.expectedSize, 0), maxBufferedSize)+bytes.MinRead))
+		defer b.request.setShrink(func() (int64, error) { return int64(buffer.Cap()), nil })()
 		if count, err := buffer.ReadFrom(io.LimitReader(b, limit+1)); count <= limit {
 			return buffer.Bytes(), err
 		}
 	}
 	return nil, newError(codeEntityTooLarge, "the body exceeds %d bytes", limit)
+}
+
+// copyTo writes the body through a small buffer, so that shrink can free the memory of writer during a read.
+func (b *body) copyTo(writer io.Writer, shrink func() (int64, error)) error {
+	defer b.request.setShrink(func() (int64, error) {
+		size, err := shrink()
+		return pieceSize + size, err
+	})()
+	piece, _ := pieces.Get().(*[pieceSize]byte)
+	defer pieces.Put(piece)
+	// The wrapper hides a ReadFrom of writer.
+	_, err := io.CopyBuffer(struct{ io.Writer }{writer}, b, piece[:])
+	return err
 }

@@ -194,11 +194,12 @@ func (o *objectResponse) Write(data []byte) (int, error) {
 	} else {
 		o.extendWriteDeadline()
 	}
-	return o.writer.Write(data)
+	return o.writeBody(data)
 }
 
 // streamRange writes a range of the version in stored.
 func (r *request) streamRange(writer io.Writer, stored *clientcore.Object, offset, length int64) error {
+	length = min(length, stored.Size-offset)
 	windowSize := int64(maxBufferedSize)
 	if length > maxBufferedSize {
 		cost := int64(streamCost)
@@ -221,10 +222,35 @@ func (r *request) streamRange(writer io.Writer, stored *clientcore.Object, offse
 			return err
 		}
 	}
-	for end := offset + length; offset < end; offset += windowSize {
-		if _, err := reader.WriteRangeTo(writer, offset, min(windowSize, end-offset)); err != nil {
+	defer r.setShrink(func() (int64, error) {
+		if err := reader.HoldLayout(r.Context()); err != nil {
+			return 0, err
+		}
+		reader.DropBuffers()
+		// A read-ahead would be fetched again after each suspension.
+		stored.Data, windowSize = nil, maxBufferedSize
+		if r.transfer != nil {
+			r.transfer.cost = streamCost
+		}
+		return pieceSize + reader.GetLayoutSize(), nil
+	})()
+	piece, _ := pieces.Get().(*[pieceSize]byte)
+	defer pieces.Put(piece)
+	for end, windowEnd := offset+length, offset; offset < end; {
+		if err := r.resume(); err != nil {
 			return err
 		}
+		if offset == windowEnd || windowEnd-offset > windowSize {
+			windowEnd = min(end, offset+windowSize)
+		}
+		count, err := reader.ReadInRange(piece[:], offset, windowEnd-offset)
+		if err == nil {
+			_, err = writer.Write(piece[:count])
+		}
+		if err != nil {
+			return err
+		}
+		offset += int64(count)
 	}
 	return nil
 }

@@ -82,12 +82,7 @@ func (r *request) receiveContent(defaultAlgorithmName string, checkDestination f
 	case b.expectedSize > clientcore.MaxObjectSize:
 		err = newError(codeEntityTooLarge, "the body has %d bytes, limit %d", b.expectedSize, int64(clientcore.MaxObjectSize))
 	case b.expectedSize >= 0 && b.expectedSize <= maxBufferedSize:
-		var data []byte
-		err = r.reserveBuffer(b.expectedSize)
-		if err == nil {
-			data, err = b.readAll(maxBufferedSize)
-		}
-		value = clientcore.Bytes(data)
+		value, err = r.bufferBody(b)
 	default:
 		err = checkDestination()
 		if err == nil {
@@ -102,6 +97,37 @@ func (b *body) getRecord() s3record.Record {
 	return s3record.Record{ETag: hex.EncodeToString(b.md5Hash.Sum(nil)), Checksum: b.checksum}
 }
 
+// bufferBody reads a body of at most maxBufferedSize.
+func (r *request) bufferBody(b *body) (clientcore.Value, error) {
+	if err := r.reserveBuffer(b.expectedSize); err != nil {
+		return clientcore.Value{}, err
+	}
+	if b.expectedSize <= pieceSize {
+		data, err := b.readAll(maxBufferedSize)
+		return clientcore.Bytes(data), err
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, b.expectedSize))
+	err := b.copyTo(buffer, func() (_ int64, err error) {
+		data := buffer.Bytes()
+		if len(data) > maxSuspendedUploadSize {
+			if r.uploader == nil {
+				r.uploader = r.store.NewUploader(r.Context())
+			}
+			// Flush returns an error again.
+			data, err = nil, r.uploader.WriteBlock(data)
+		} else if cap(data) > maxSuspendedUploadSize {
+			data = bytes.Clone(data)
+		}
+		*buffer = *bytes.NewBuffer(data)
+		return int64(cap(data)), err
+	})
+	if err != nil || r.uploader == nil {
+		return clientcore.Bytes(buffer.Bytes()), err
+	}
+	stored, err := r.uploader.Flush()
+	return clientcore.Concat(stored, clientcore.Bytes(buffer.Bytes())), err
+}
+
 func (r *request) uploadBody(b *body) (clientcore.Value, error) {
 	release, err := r.acquireTransferSlot(uploadCost)
 	if err != nil {
@@ -109,7 +135,7 @@ func (r *request) uploadBody(b *body) (clientcore.Value, error) {
 	}
 	defer release()
 	r.uploader = r.store.NewUploader(r.Context())
-	if _, err := r.uploader.ReadFrom(b); err != nil {
+	if err := b.copyTo(r.uploader, func() (int64, error) { return r.uploader.ShrinkBuffer(maxSuspendedUploadSize) }); err != nil {
 		return clientcore.Value{}, err
 	}
 	return r.uploader.Flush()

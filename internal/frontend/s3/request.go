@@ -42,7 +42,11 @@ type request struct {
 	// bodyDigest identifies an XML body.
 	bodyDigest []byte
 	// bufferedSize is the request's share of bufferMemory.
-	bufferedSize int64
+	bufferedSize   int64
+	hasRequestSlot bool
+	// transfer is set during a streamed body.
+	transfer   *transfer
+	suspension suspension
 	// encodingErr is set if the response has a key that it cannot carry.
 	encodingErr error
 	// excludedAge is subtracted from the result of getAge.
@@ -157,8 +161,13 @@ func (r *request) writeXML(status int, name xml.Name, document any) error {
 	r.writer.Header().Set("Content-Type", "application/xml")
 	r.writer.Header().Set("Content-Length", strconv.Itoa(body.Len()))
 	r.writeHeader(status)
-	_, err := r.writer.Write(body.Bytes())
+	_, err := r.writeBody(body.Bytes())
 	return err
+}
+
+func (r *request) writeBody(data []byte) (count int, err error) {
+	r.waitForClient(func() { count, err = r.writer.Write(data) })
+	return count, err
 }
 
 func (r *request) writeError(err error) {

@@ -65,11 +65,17 @@ type Server struct {
 	transferSlots chan struct{}
 	// bufferMemory and transferMemory count the bytes of requests without and with a transfer slot.
 	bufferMemory, transferMemory *admission.Semaphore
-	requestSeconds               *prometheus.HistogramVec
-	hotspots                     atomic.Pointer[hotspot.Tracker]
-	httpServer                   *http.Server
-	url                          string
-	bodyTimeout                  time.Duration
+	// headerMemory counts the bytes of headers beyond freeHeaderCost.
+	headerMemory *admission.Semaphore
+	// suspendedBytes counts the memory of suspended requests, and resumingCount those that wait to continue.
+	suspendedBytes, resumingCount atomic.Int64
+	maxSuspendedBytes             int64
+	suspensionDelay               time.Duration
+	requestSeconds                *prometheus.HistogramVec
+	hotspots                      atomic.Pointer[hotspot.Tracker]
+	httpServer                    *http.Server
+	url                           string
+	bodyTimeout                   time.Duration
 	// tasksCtx ends with Close.
 	tasksCtx  context.Context
 	stopTasks context.CancelFunc
@@ -90,11 +96,12 @@ func Start(store *clientcore.Client, settings Config, logger *slog.Logger, regis
 	maxRequests := cmp.Or(settings.MaxRequests, DefaultMaxRequests)
 	s := &Server{
 		store: store, settings: settings, logger: logger, url: scheme + "://" + listener.Addr().String(),
-		bodyTimeout:    defaultBodyTimeout,
-		accessKeys:     otter.Must(&otter.Options[string, *cachedAccessKey]{MaximumSize: maxCachedAccessKeys}),
-		encodingChecks: otter.Must(&otter.Options[objectVersion, bool]{MaximumSize: maxCachedEncodingChecks}),
-		requests:       newRequestLimiter(int64(maxRequests)),
-		transferSlots:  make(chan struct{}, cmp.Or(settings.MaxTransfers, DefaultMaxTransfers)),
+		bodyTimeout:     defaultBodyTimeout,
+		suspensionDelay: defaultSuspensionDelay,
+		accessKeys:      otter.Must(&otter.Options[string, *cachedAccessKey]{MaximumSize: maxCachedAccessKeys}),
+		encodingChecks:  otter.Must(&otter.Options[objectVersion, bool]{MaximumSize: maxCachedEncodingChecks}),
+		requests:        newRequestLimiter(int64(maxRequests)),
+		transferSlots:   make(chan struct{}, cmp.Or(settings.MaxTransfers, DefaultMaxTransfers)),
 		requestSeconds: promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
 			Name: "tierstore_s3_request_seconds", Help: "Duration of S3 requests by operation and HTTP status.",
 			Buckets: prometheus.ExponentialBuckets(0.00025, 4, 9),
@@ -104,10 +111,11 @@ func Start(store *clientcore.Client, settings Config, logger *slog.Logger, regis
 	s.tasksCtx, s.stopTasks = context.WithCancel(context.Background())
 	s.httpServer = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadTimeout: stallTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn), ConnContext: addMeteredConnection, ConnState: releaseHeaderMemory,
 	}
+	listener = meteredListener{netutil.LimitListener(listener, max(maxConnections, 2*maxRequests)), s.headerMemory}
 	go func() {
-		if err := s.httpServer.Serve(netutil.LimitListener(listener, max(maxConnections, 2*maxRequests))); !errors.Is(err, http.ErrServerClosed) {
+		if err := s.httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			logger.Error("S3 endpoint stopped", "url", s.url, "error", err)
 		}
 	}()
@@ -168,6 +176,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	var err error
 	defer func() {
 		r.setBufferedSize(0)
+		r.endSuspension()
 		if r.uploader != nil {
 			r.uploader.Close()
 		}
@@ -181,6 +190,7 @@ func (s *Server) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request
 	if r.isFormUpload() {
 		r.form, r.formErr = r.readForm()
 	}
+	r.endHeaderMetering()
 	err = r.runAdmitted(startTime, func() error {
 		// net/http omits 100 Continue for an empty body. Older versions of botocore then
 		// misread the next response on the connection, and wait for their timeout.

@@ -48,6 +48,8 @@ func TestFullSlotsReturnSlowDownAndAbortedUploadStoresNothing(t *testing.T) {
 		t.Run(limitName, func(t *testing.T) {
 			t.Parallel()
 			e := startEndpointWith(t, clienttest.Options{}, settings)
+			// The stalled upload stands for one that is making progress.
+			e.server.suspensionDelay = time.Hour
 			waitUntil(t, "the endpoint is idle", e.isIdle)
 			reader, writer := io.Pipe()
 			stalled := e.newSignedRequest(http.MethodPut, "/bucket/stalled", payloadUnsigned, reader)
