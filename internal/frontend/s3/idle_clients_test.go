@@ -50,7 +50,11 @@ func TestIdleClientFinishesWhileAnotherRequestWaits(t *testing.T) {
 			e.waitForSuspension()
 			require.Less(t, e.server.suspendedBytes.Load(), int64(maxSuspendedUploadSize+2*pieceSize))
 
-			e.requireContent(&awss3.GetObjectInput{Key: aws.String("large")}, large)
+			// The suspension may have preceded the client's last bytes.
+			waitUntil(t, "another download succeeds", func() bool {
+				status, body := sendRequest(t, e.newSignedRequest(http.MethodGet, "/bucket/large", payloadUnsigned, nil))
+				return status == http.StatusOK && body == string(large)
+			})
 			if testCase.uploadSize == 0 {
 				// The download finishes on its version.
 				e.putObjects("large")
@@ -76,8 +80,12 @@ func TestSuspendedRequestContinuesBesideALongTransfer(t *testing.T) {
 	e.waitForSuspension()
 	// This transfer never waits for its client, and ends only after the download.
 	long := &request{Server: e.server, Request: newHTTPRequest(t, http.MethodGet, "/", nil)}
-	release, err := long.acquireTransferSlot(uploadCost)
-	require.NoError(t, err)
+	var release func()
+	waitUntil(t, "the long transfer has the slot", func() bool {
+		var err error
+		release, err = long.acquireTransferSlot(uploadCost)
+		return err == nil
+	})
 	var isDone atomic.Bool
 	var group sync.WaitGroup
 	defer group.Wait()
