@@ -26,3 +26,16 @@ func TestPrivateCopyOntoSymbolicLinkStaysPrivate(t *testing.T) {
 		require.Equal(t, clientcore.Attributes{Mode: 0o100600, UID: 7}, getAccess(&info), key)
 	}
 }
+
+func TestCopyOfSymbolicLinkOntoItselfKeepsTheLink(t *testing.T) {
+	e, link := startEndpoint(t), clientcore.Attributes{Mode: 0o120777, UID: 7, GID: 8}
+	_, err := e.store.Apply(t.Context(), clientcore.Put("bucket/link", clientcore.Bytes([]byte("target"))).WithAttributes(link, 0))
+	require.NoError(t, err)
+	headers := []string{copySourceHeader, "bucket/link", "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Mtime", "1"}
+	e.checkRequests(requestCase{http.MethodPut, "/bucket/link", "", headers, http.StatusOK, ""})
+	stored, err := e.store.Get(t.Context(), "bucket/link")
+	require.NoError(t, err)
+	require.Equal(t, link, getAccess(&stored.Info))
+	require.Equal(t, "target", string(stored.Data))
+	require.Equal(t, map[string]string{"mtime": "1"}, e.headObject("link").Metadata)
+}

@@ -151,6 +151,10 @@ func (r *request) copyObject(metadata []clientcore.ExtendedAttribute) error {
 	if err != nil {
 		return err
 	}
+	if source.Key == r.getStoreKey() && !source.PassesOnAccess() {
+		// A change of metadata keeps a symbolic link.
+		attributes = getAccess(&source.Info)
+	}
 	attributes.Extended = metadata
 	transaction := newPutTransaction(r.getStoreKey(), clientcore.CopyOf(source.Key, source.Info), attributes, record)
 	transaction.Conditions = append([]clientcore.Condition{clientcore.IfVersion(source.Key, source.Version)}, conditions...)
