@@ -47,3 +47,33 @@ FUSE the fault tests run without mounts, clock steps need a flag, and no test su
 | `TestStarvationDoesNotChurnRoster` asked that half of the writes commit | 80%. Twenty seeds gave 87% to 98%; the count is taken while the last writes are in flight |
 | `TestStarvedNodesDelayReadsInsteadOfRefusing` let a tenth of the affected reads have no result | 2%. Nineteen of twenty seeds had none, and one had 4 of 478 |
 | The benchmark's generators share 1,024 audit reads per site and a preload window of 6 MiB | Unchanged. They were cut after [overloads of 300 and 900 nodes](bug-83-overload-does-not-end.md), and no test depends on them |
+
+## Relaxed between e1d72aa and df01aae
+
+A second review (a model) listed these.
+
+| Change | Now |
+| --- | --- |
+| `TestLookupInViewFailsNoOtherView` passed with 49 failures in 100 | It orders the calls itself, and no view may fail before the writer's own write-back is due. Without the wait for the previous cohort it fails at once. The former test stays as `TestViewsDoNotStarveBesideLocalWriter`. To allow that one no failure was wrong: a view that finds no buffered write has a true conflict with the next one |
+| The lost-lock tests read from another cgroup | The former read is `TestLostLockFailsNoReadOfOtherProcessInItsCgroup`, an expected failure: the fence covers the holder's cgroup, because the mount cannot tell who relies on a lock |
+| A race test fell from 100 rounds to 10 | 100 again. About one round in 2,000 then ended both transfers early, with no mixed byte: the third call had outlasted its page, so the mount could not exclude that the others used the next one. No round may now mix, and each without such a repetition must be complete |
+| `TestRewriteWithLaterWriteStays` has a commit delay | `TestLastWriteStaysOrCloseFails` has the fast case, and those of the two expected failures that went with their fix |
+| The simulator trusted `IsLogFull` | It also compares the sizes with the limit |
+| A durability test set `SiteRestoreAfter` to 100 ms | It stays, since the default is an hour. `TestRepairOfDrainedSiteDoesNotWaitForSiteRestoreAfter` has the same faults with the default |
+| Block counts fell to 40,000 and 9,000 | 70,000 and 20,000 again |
+| The bound on a lease rose from 4 to 24 ms | Unchanged: it is [a decision](lease-length.md), and the 4 ms of an unloaded holder are still asserted |
+| `TestFewLookupsRepeatWhileEveryReplicaRefuses` was deleted | `TestSimulatedRefusalsOfAllReplicasCostFewAttemptsAndFailNoCall` bounds the attempts of the same fault |
+| `TestRepeatedReadKeepsSizeCheck` and the holder search test were deleted | They called functions that are gone. `TestSeededReadersGetOneWholeContentOrAnError` and the lost-lock tests assert the behavior |
+
+Of the tests that were removed after df01aae:
+
+| Removed | Successor |
+| --- | --- |
+| `TestDirectExamplesSellEachSeatOnce` | The same script in `TestDirectLibraries` |
+| `TestFormUploadIsNotImplemented` | `TestFormOfTheSDKStoresItsFile` |
+| `TestInterruptedCallDropsWriteBuffer` | It asserted a bug. `TestHandledSignalDoesNotCancelCommit` and `TestKilledCallDropsWriteBuffer` |
+| `TestMountPointListingsAreExactWithinTheirBudget` | `TestEachMountPointListingIsNew`, which allows no stale listing |
+| `TestReceiptsExpire` | `TestRetryIsANewCallAfterItsReceiptHasExpired` |
+| `TestShellInViewDoesNotDependOnTimesOfItsDirectories` | `TestStartOfShellInViewDoesNotDependOnTimesOfItsDirectories`. The background shell is a known issue |
+| `TestStarvedClientIsNotTakenForAPausedOne` | Its mechanism is gone. `TestSimulatedRepeatedPausesFailNoCall` and `TestSimulatedSustainedOverloadKeepsTheQueueShort` |
+| `TestTransferToFileResumesAtPageThatSignalLeftUnwritten` | `TestStepBackOfCopyDependsOnItsDestination` and `TestSeededCopiesWithSignalsGetOneWholeContentOrAnError` |

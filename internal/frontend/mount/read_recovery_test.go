@@ -87,7 +87,9 @@ func sendOnSharedPages(t *testing.T, a, b *testMount, onStall func(*os.File)) (o
 	a.patch(name, 0, strings.Repeat("b", size))
 	onStall(third)
 	for _, receiver := range receivers {
-		oldCounts = append(oldCounts, strings.Count(string(must(io.ReadAll(receiver))), "a"))
+		received := string(must(io.ReadAll(receiver)))
+		require.Zero(t, strings.Count(received, "b"), "bytes of the later version")
+		oldCounts = append(oldCounts, strings.Count(received, "a"))
 		check(t, receiver.Close())
 	}
 	return oldCounts
@@ -104,13 +106,21 @@ func TestTransferOnSharedPagesIgnoresPagesOfLaterVersion(t *testing.T) {
 	a, b, _ := startMounts(t)
 	output := must(os.Create(filepath.Join(t.TempDir(), "output")))
 	defer output.Close()
-	oldCount := sharedFileSize
+	completeCount := 0
 	// The second call asks for pages of its own if the first's are dropped before it runs.
-	for round := 0; round < 10 && oldCount == sharedFileSize; round++ {
-		oldCount = slices.Min(sendOnSharedPages(t, a, b, func(third *os.File) {
+	for range 100 {
+		var requestCount int
+		oldCounts := sendOnSharedPages(t, a, b, func(third *os.File) {
 			must(unix.FcntlInt(third.Fd(), unix.F_SETFL, 0))
+			before := b.getStatistics().Requests
 			must(sendFile(int(output.Fd()), int(third.Fd()), new(int64(sharedFileSize-1)), 1))
-		}))
+			requestCount = b.getStatistics().Requests - before - 1
+		})
+		// If the third call has outlasted its page and asked again, the mount cannot exclude that the others use it, and ends them.
+		if requestCount == 1 {
+			require.Equal(t, []int{sharedFileSize, sharedFileSize}, oldCounts)
+			completeCount++
+		}
 	}
-	require.Equal(t, sharedFileSize, oldCount)
+	require.GreaterOrEqual(t, completeCount, 10, "rounds in which the third call made one request")
 }

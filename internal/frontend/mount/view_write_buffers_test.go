@@ -15,6 +15,7 @@ import (
 
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
+	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
 func TestViewFollowsEarlierWritesOfItsMount(t *testing.T) {
@@ -121,6 +122,32 @@ func TestKilledCallerDropsNoWritesOfOtherProcess(t *testing.T) {
 }
 
 func TestLookupInViewFailsNoOtherView(t *testing.T) {
+	// arrivalDelay lets the other view's lookup arrive before the commit. The assertions hold for any order.
+	const roundCount, arrivalDelay = 25, 20 * time.Millisecond
+	m := startSiteMounts(t, 1)[0]
+	m.write("f", "old")
+	writer := m.open("f", unix.O_WRONLY)
+	for round := range roundCount {
+		reader, other := m.begin("reader"+strconv.Itoa(round)), m.begin("other"+strconv.Itoa(round))
+		startTime := time.Now()
+		writeAt(t, writer, 0, "old")
+		reader.expectContent("f", "old")
+		reader.write("output", "old")
+		writeAt(t, writer, 0, "new")
+		result := make(chan error)
+		go func() { result <- getError(os.Stat(other.getPath("f"))) }()
+		time.Sleep(arrivalDelay)
+		// Only the writer's own write-back may fail the reader.
+		if err := reader.commit(); time.Since(startTime) < volume.WriteBackDelay {
+			require.NoError(t, err, "round %d", round)
+		}
+		check(t, <-result)
+		other.expectContent("f", "new")
+		check(t, other.commit())
+	}
+}
+
+func TestViewsDoNotStarveBesideLocalWriter(t *testing.T) {
 	const workerCount, viewCount = 4, 25
 	m := startSiteMounts(t, 1)[0]
 	m.write("f", "old")
@@ -149,6 +176,6 @@ for number in itertools.count():
 	}
 	workers.Wait()
 	t.Logf("%d of %d views committed", committedCount.Load(), workerCount*viewCount)
-	// The writer's own write-back fails the views that it overlaps.
+	// A view that finds no buffered write is in no cohort, and conflicts with the next write.
 	require.Greater(t, int(committedCount.Load()), workerCount*viewCount/2)
 }

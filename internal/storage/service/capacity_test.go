@@ -83,7 +83,7 @@ func TestRestartComparesDigestsAndListsOnlyWhatDiffers(t *testing.T) {
 func TestProbesListAFewSubdirectoriesInTurn(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	block, node := c.writeBlock(c.nodes[0], 100), c.nodes[0]
-	c.restartWithEmptyBlocks(40_000)
+	c.restartWithEmptyBlocks(70_000)
 	var listCount atomic.Int64
 	node.setDiskHook(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpList {
@@ -92,7 +92,7 @@ func TestProbesListAFewSubdirectoriesInTurn(t *testing.T) {
 		return nil
 	})
 	node.ProbeDisk(t.Context())
-	require.InDelta(t, 210, listCount.Load(), 5, "listed subdirectories of 256")
+	require.InDelta(t, 120, listCount.Load(), 5, "listed subdirectories of 256")
 	require.NoError(t, node.fs.Remove(findBlockFile(node, block.getID())))
 	c.waitUntil("a probe finds the deleted file", func() bool {
 		node.ProbeDisk(t.Context())
@@ -103,7 +103,7 @@ func TestProbesListAFewSubdirectoriesInTurn(t *testing.T) {
 func TestOneDamagedCopyCountsAsIsolatedAfterASample(t *testing.T) {
 	c := startCluster(t, 1, nil)
 	block, node := c.writeBlock(c.nodes[0], 100), c.nodes[0]
-	c.restartWithEmptyBlocks(9000)
+	c.restartWithEmptyBlocks(20_000)
 	c.flipByte(node, findBlockFile(node, block.getID()), 0)
 	var openCount atomic.Int64
 	resume := make(chan struct{})
@@ -112,7 +112,7 @@ func TestOneDamagedCopyCountsAsIsolatedAfterASample(t *testing.T) {
 		select {
 		case <-resume:
 		default:
-			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, "-0.v1") && openCount.Add(1) > 8000 {
+			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, "-0.v1") && openCount.Add(1) > 10_000 {
 				return syscall.EMFILE
 			}
 		}

@@ -137,6 +137,21 @@ func TestRepairRestoresRedundancy(t *testing.T) {
 	}
 }
 
+func TestRepairOfDrainedSiteDoesNotWaitForSiteRestoreAfter(t *testing.T) {
+	for name, lostCount := range map[string]int{"lost site": 3, "lost site plus node": 4} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 3, nil)
+			blocks, lostNodes := c.writeBlocks(c.nodes[0], 40, 20000), c.nodes[3:3+lostCount]
+			c.waitUntilSettled(blocks)
+			c.wipe(lostNodes...)
+			c.editMap(func(node *cluster.Node) { node.State, node.Draining = cluster.NodeOut, true }, lostNodes...)
+			c.waitUntilSettled(blocks)
+			c.wipe(c.getSiteNodes(0)...)
+			c.checkReads(c.nodes[8], blocks)
+		})
+	}
+}
+
 func TestStatusReportsReducedRedundancyUntilASiteReturns(t *testing.T) {
 	c := startCluster(t, 3, nil)
 	blocks := c.writeBlocks(c.nodes[0], 20, 2000)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
+	"tierstore.example/tierstore/internal/metadata/replica"
 )
 
 const (
@@ -170,6 +171,13 @@ func (s *simulator) runsKey(n *node, key int) bool {
 	return runsSlots(n, s.getSlots(key))
 }
 
+// isLogOverLimit compares the sizes in status with the configured limit, whatever the replica reports of them.
+// Entries count in full if none may stay on the disk alone.
+func (s *simulator) isLogOverLimit(status replica.Status) bool {
+	limit := s.config.GetLogLimit()
+	return status.LogBytes > limit && (status.ResidentLogBytes > limit || s.config.MaxLogLength == 0)
+}
+
 // checkCommits requires of nodes, which are ready, that no log is full now, and
 // within requestTimeout that every group has a leader and that one submission,
 // never retried, commits at each that has an executor.
@@ -179,7 +187,7 @@ func (s *simulator) checkCommits(nodes []*node) {
 	}
 	transactions := make([]*transaction, len(nodes))
 	for index, n := range nodes {
-		if status := n.process.replica.GetStatus(); status.IsLogFull {
+		if status := n.process.replica.GetStatus(); status.IsLogFull || s.isLogOverLimit(status) {
 			s.traceStatus()
 			s.fail("%s has been ready for %v and has a full log of %d bytes", n.Name, healedDuration, status.LogBytes)
 		}
