@@ -106,7 +106,7 @@ func (t *Transaction) buildTransaction(r *request) (clientcore.Transaction, erro
 	for _, key := range slices.Sorted(maps.Keys(t.objects)) {
 		observed := t.objects[key]
 		if observed.writeBuffer != nil {
-			mutations, err := observed.writeBuffer.GetMutations(r, key, dropUnmodifiedMark(observed.created, observed.writeBuffer))
+			mutations, err := observed.getMutations(r)
 			if err != nil {
 				return transaction, err
 			}

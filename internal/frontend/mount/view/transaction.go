@@ -368,6 +368,10 @@ func (t *Transaction) prepareWriteBuffer(
 	if changes.IsFull() {
 		return nil, unix.E2BIG
 	}
+	if isPositional && observed.created != nil {
+		// The content of a moved file is no longer the committed one with appends.
+		observed.created.Generation = 0
+	}
 	if appended := changes.Appended; isPositional && len(appended) > 0 {
 		t.observe(observed, UseSize)
 		changes.Appended = nil
@@ -495,18 +499,12 @@ func (t *Transaction) Rename(r *request, source, target *fstree.Entry, _ *fstree
 	}
 	t.observe(from, UseVersion)
 	if from.created == nil && (changes == nil || changes.Uploader == nil) {
-		// The new object is a copy of the committed one with the write buffer applied.
-		value := clientcore.CopyOf(from.key, from.base)
-		info.Generation = changes.GetKeptGeneration(&from.base)
-		if changes != nil {
-			value = changes.GetValue(value)
-			changes.Discard()
-		}
-		changes = backend.NewWriteBuffer(t.volume.Store)
-		changes.KeptSize, changes.Size, changes.Lower = 0, info.Size, value
-		if expiry, hasTTL := info.GetExpiry(); hasTTL {
-			changes.Attributes.SetExpiry(expiry)
-		}
+		changes, err = t.copyForMove(r, from, &info)
+	} else if from.created == nil {
+		info.Generation = 0
+	}
+	if err != nil {
+		return t.checkWrite(err)
 	}
 	from.writeBuffer = nil
 	from.setState(nil, nil)
