@@ -5,4 +5,7 @@
 - **Fix.** Such an append fails with `EMSGSIZE` if its request may be full, which is above 1 MiB less one page. Holding it is impossible: if the call ends there, its reply must be the acknowledgment.
 - **Test.** `TestAsynchronousAppendIsWholeOrRefused`.
 - **Cost.** These appends are refused even with a single writer. Use `write`, or smaller records.
-- **Remains.** A vectored asynchronous append whose buffers span over 256 pages with fewer bytes is still split.
+- **Vectored appends.** The kernel also splits a call after 256 buffers, and such a first request equals that of a whole call of 256 bytes. With `O_DSYNC` its reply must follow its commit, so no
+  mount can keep the call whole. A later request is recognizable, because the cached size grows only when the call returns. It now commits only directly behind the first, and otherwise fails, which
+  the kernel turns into a short count (`TestVectoredAsynchronousAppendIsContiguousOrShort`). That costs a search of the caller's descriptors for each synchronous one of 256 bytes or more.
+- **Remains.** The first part of a short call stays in the file (`TestVectoredAsynchronousAppendIsOneCommit`). A stat or poll that raises the cached size between two requests hides that they are one call, and so does a process without a descriptor.

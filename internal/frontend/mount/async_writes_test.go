@@ -37,6 +37,11 @@ func toError(result int64) error {
 }
 
 func runInRing(t *testing.T, opened *os.File, operation asyncOperation) error {
+	return toError(getRingResult(t, opened, operation))
+}
+
+// getRingResult returns a count or a negative errno.
+func getRingResult(t *testing.T, opened *os.File, operation asyncOperation) int64 {
 	const (
 		waitFlag, entriesOffset, entrySize    = 1, 0x10000000, 64
 		submissionTailIndex, completionsIndex = 11, 25
@@ -64,7 +69,7 @@ func runInRing(t *testing.T, opened *os.File, operation asyncOperation) error {
 		}
 	}
 	require.Zero(t, errno)
-	return toError(int64(int32(binary.NativeEndian.Uint32(queues[parameters[completionsIndex]+8:]))))
+	return int64(int32(binary.NativeEndian.Uint32(queues[parameters[completionsIndex]+8:])))
 }
 
 func writeBySubmission(t *testing.T, opened *os.File, operation asyncOperation) error {

@@ -31,6 +31,8 @@ type writePosition struct {
 	callLength int64
 	// mayAppend says that the call may have RWF_APPEND, so offset is right only if it is the end of the file.
 	mayAppend bool
+	// isAsynchronousAppend says that the call is an append of unknown length.
+	isAsynchronousAppend bool
 }
 
 // inspectWrite finds the position of r from its caller's system call.
@@ -57,7 +59,7 @@ func inspectWrite(r *request, f *File, input *fuse.WriteIn) (position writePosit
 	case write.Length > backend.MaxAppendSize:
 		return writePosition{offset: appendOffset}, nil
 	}
-	return writePosition{offset: appendOffset, callLength: write.Length}, nil
+	return writePosition{offset: appendOffset, callLength: write.Length, isAsynchronousAppend: call.IsAsynchronous()}, nil
 }
 
 // requireEndAt returns ESTALE unless the file ends at offset, and makes the commit of f.WriteBuffer depend on that. It requires f.mutex.

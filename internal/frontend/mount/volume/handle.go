@@ -48,8 +48,9 @@ type Handle struct {
 	// successful fsync or close have been applied, or may have been.
 	hasUnacknowledgedCommit atomic.Bool
 
-	// File.mutex guards partial.
-	partial *partialAppend
+	// File.mutex guards partial and lastAppend.
+	partial    *partialAppend
+	lastAppend *asynchronousAppend
 
 	Pass readpass.Pass
 }

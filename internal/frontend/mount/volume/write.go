@@ -59,7 +59,17 @@ func (h *Handle) Write(r *request, input *fuse.WriteIn, data []byte) error {
 	if h.partial != nil {
 		return nil
 	}
+	previous := h.lastAppend
+	h.lastAppend = nil
+	if previous != nil && position.isAsynchronousAppend {
+		if err := f.joinAsynchronousAppend(r, input, previous); err != nil {
+			return err
+		}
+	}
 	err = h.applyWrite(r, f, input, position, data)
+	if err == nil && position.isAsynchronousAppend {
+		h.noteAsynchronousAppend(r, f, input)
+	}
 	if err != nil && isSplit {
 		// The call returns the length of its earlier requests instead of the error.
 		f.recordUnbufferedLoss(h, err)
