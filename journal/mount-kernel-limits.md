@@ -84,7 +84,21 @@ uncommitted data is gone, or if the kernel has failed the request by itself: wit
 The kernel sets the cached size to 0 when an `open` with `O_TRUNC` returns, and `copy_file_range` ends there (case 1). If the path has no lookup, as with `/proc/self/fd` or the file's own bind mount,
 the mount cannot choose another inode. The reader's answer is then that of a local disk, where the truncation has happened. It is described in `docs/mount-reads.md`, and is not a known issue.
 
+## `AT_STATX_DONT_SYNC` in a view
+
+`TestViewDependsOnSizeOfStatxWithoutSync`. `fuse_update_get_attr` (`fs/fuse/dir.c`, commit 006ff749) sets `sync = false` for this flag, and then only calls `generic_fillattr`. On a descriptor or a cached name the
+call sends nothing, so it cannot fail. The commit could, if every lookup made the file's version and every directory's times a condition. Any two views under one directory would then conflict.
+
+## A lookup in a removed directory
+
+`TestLookupInRemovedDirectoryChecksItsMode`. Without `default_permissions`, `fuse_permission` returns 0 for the search of a directory and sends nothing. After a local `rmdir` no `LOOKUP` follows either. The call fails in any case, and only its errno differs.
+
+## `stat` beside an extension
+
+The source that was read has no such clamp: `fuse_do_getattr` passes the reply's size to `fuse_fillattr`. So this case of Linux 7.3 is known only by experiment, and is not shown to be impossible.
+
 ## A mount that is attached during a lookup
 
 `fuse_dentry_revalidate` invalidates the name when a lookup returns another node, and that detaches its mounts. `mount` sends only a `LOOKUP`, and through an `O_PATH` descriptor nothing. So the mount reads the
 tables of all namespaces before it changes a node. A mount that is attached between that listing and the kernel's invalidation is lost. What is left of that window is in [covered-files.md](covered-files.md).
+A mount that is attached through a descriptor without `O_PATH` is lost at any later change of the node (`TestBindMountThroughDescriptorSurvivesRewrite`). That could be avoided, but only by a listing for every rewrite beside a reader.

@@ -11,6 +11,7 @@ import (
 
 	"tierstore.example/tierstore/internal/dev/localcluster"
 	"tierstore.example/tierstore/internal/dev/localcluster/localclustertest"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 func TestBatchCommitsNoPathOfItsView(t *testing.T) {
@@ -68,4 +69,7 @@ func TestBatchCommitsNoPathOfItsView(t *testing.T) {
 	require.NoError(t, err, output)
 	requireContent("relative", "changed\n")
 	requireContent("output", "done\n")
+
+	_, err = runBatch(withoutMounts, "pwd -P | base64 > encoded")
+	expectedfailure.Run(t, "A batch without CAP_SYS_ADMIN stores its temporary path", func(t require.TestingT) { require.Error(t, err) })
 }
