@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,11 +19,17 @@ func TestPinOutlastsJumpOfLogTime(t *testing.T) {
 	for _, router := range routers {
 		router.config.Network.(*transport.Network).RaiseClusterVersion(protocol.V6)
 	}
-	applyEverywhere(t, services, r, pin, pin.Key)
-	partition, err := services[0].GetReplica().GetOpenExecutor(cluster.Partition{Count: 1})
-	require.NoError(t, err)
-	policies := partition.GetPolicies()
-	require.Len(t, policies.GetPolicies(object.PolicyPin), 1)
+	applyToKeys(t, r, pin, pin.Key)
+	var policies *object.PolicySet
+	waitUntil(t, "an executor has the pin", func() bool {
+		return slices.ContainsFunc(services, func(service *metadata.Service) bool {
+			partition, err := service.GetReplica().GetOpenExecutor(cluster.Partition{Count: 1})
+			if err == nil {
+				policies = partition.GetPolicies()
+			}
+			return err == nil && len(policies.GetPolicies(object.PolicyPin)) == 1
+		})
+	})
 
 	logTime := r.GetLogTime().Add(10 * object.PinLifetime)
 	for _, service := range services {
@@ -31,6 +38,7 @@ func TestPinOutlastsJumpOfLogTime(t *testing.T) {
 	waitUntil(t, "the pins are checked", func() bool { return r.deleteExpiredPins(t.Context(), policies) == nil })
 	var record *object.Record
 	waitUntil(t, "the pin is read", func() bool {
+		var err error
 		record, _, err = object.Lookup(t.Context(), r, pin.Key, 0)
 		return err == nil
 	})
