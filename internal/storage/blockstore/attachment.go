@@ -72,7 +72,7 @@ func (s *DeviceSet) start(ctx context.Context, work func(context.Context, *Devic
 	for _, d := range s.devices {
 		attempted := make(chan struct{})
 		d.background.Go(func() { d.runPacer(ctx) })
-		d.startProbers(ctx)
+		s.startProbers(ctx, d)
 		d.background.Go(func() { s.runDevice(ctx, d, work, sync.OnceFunc(func() { close(attempted) })) })
 		firstAttempts.Go(func() { d.waitUnlessStalled(attempted) })
 	}
@@ -185,13 +185,28 @@ func (s *DeviceSet) runAttachment(ctx context.Context, d *Device, work func(cont
 		workers.Go(func() { s.evacuateDevice(ctx, d) })
 	}
 	for clock.Sleep(ctx, s.config.Tuning.ReconcileInterval) == nil {
-		if err := d.checkIdentity(); err != nil && !diskio.IsTransient(err) {
-			s.detachDevice(d, err, false)
-		} else if err := d.checkHealth(); err != nil {
+		if s.detachIfGone(d) {
+			continue
+		}
+		if err := d.checkHealth(); err != nil {
 			s.detachDevice(d, err, true)
 		}
 	}
 	workers.Wait()
+}
+
+// detachIfGone detaches d unless its disk is still at its path, and reports whether it is detached.
+func (s *DeviceSet) detachIfGone(d *Device) bool {
+	identityPath := d.identityPath.Load()
+	if !d.isAttached.Load() {
+		return true
+	}
+	// A check that has stalled may concern an earlier attachment.
+	if err := d.checkIdentity(); err != nil && !diskio.IsTransient(err) && d.identityPath.Load() == identityPath {
+		s.detachDevice(d, err, false)
+		return true
+	}
+	return false
 }
 
 // watchStalls detaches d once it has been avoided for Tuning.DiskOutAfter. It does no I/O.

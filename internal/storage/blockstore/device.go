@@ -51,7 +51,7 @@ type Device struct {
 	reads, writes     *Admission
 	pendingWriteCount atomic.Int32
 	// Each of the requests carries a channel that runProber closes.
-	listRequests, sampleRequests chan chan struct{}
+	listRequests, sampleRequests, identityRequests chan chan struct{}
 	// nextListedSubdirectory belongs to findDeletedFiles, and wraps at subdirectoryCount.
 	nextListedSubdirectory uint8
 	background             sync.WaitGroup
@@ -62,7 +62,7 @@ func newDevice(disk Disk, directory string, index deviceIndex, tuning Tuning, pe
 	d := &Device{
 		disk: disk, fs: disk.FS, directory: directory, index: index, permitsSubdirectories: permitsSubdirectories, pacer: newDevicePacer(),
 		reads: NewAdmission("read block", tuning.MaxRunningReads, tuning.MaxQueuedReads), writes: NewAdmission("write block", 16, 64),
-		listRequests: make(chan chan struct{}), sampleRequests: make(chan chan struct{}),
+		listRequests: make(chan chan struct{}), sampleRequests: make(chan chan struct{}), identityRequests: make(chan chan struct{}),
 	}
 	d.verification.requests = make(chan struct{}, 1)
 	d.files = NewFileCache(disk.FS, maxOpenBlocks, d.openFile)

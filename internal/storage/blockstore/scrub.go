@@ -70,13 +70,19 @@ func (s *Store) scrubBlock(d *Device, mode readMode, id object.BlockID) bool {
 	return isVerified
 }
 
-// ProbeDisk finds deleted block files, a stalled disk and widespread damage, so that a
+// ProbeDisk finds deleted block files, a replaced or stalled disk and widespread damage, so that a
 // status does not rest on the index alone. The listing continues if ctx ends first.
 func (s *Store) ProbeDisk(ctx context.Context) {
 	s.devices.runOnEachDevice(func(d *Device) { d.requestProbes(ctx) })
 }
 
-func (d *Device) startProbers(ctx context.Context) {
+func (s *DeviceSet) startProbers(ctx context.Context, d *Device) {
+	d.background.Go(func() {
+		runProber(ctx, d.identityRequests, func() (maxIdleTime time.Duration) {
+			s.detachIfGone(d)
+			return 0
+		})
+	})
 	d.background.Go(func() { runProber(ctx, d.listRequests, d.findDeletedFiles) })
 	d.background.Go(func() { runProber(ctx, d.sampleRequests, d.verifySample) })
 }
@@ -86,6 +92,7 @@ func (d *Device) requestProbes(ctx context.Context) {
 	defer cancel()
 	var sampling sync.WaitGroup
 	sampling.Go(func() { requestProbe(sampleCtx, d.sampleRequests) })
+	sampling.Go(func() { requestProbe(sampleCtx, d.identityRequests) })
 	requestProbe(ctx, d.listRequests)
 	sampling.Wait()
 }
