@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"tierstore.example/tierstore/internal/base/cluster"
@@ -136,7 +137,10 @@ func (d *Deployment) GetCredential(name string) (IssuedCredential, error) {
 	}
 	entries, err := os.ReadDir(d.getPath(issuedDirectoryName, name))
 	for _, entry := range entries {
-		issued.Serials = append(issued.Serials, entry.Name())
+		// An interrupted write leaves a hidden temporary file.
+		if !strings.HasPrefix(entry.Name(), ".") {
+			issued.Serials = append(issued.Serials, entry.Name())
+		}
 	}
 	if path := d.getCredentialPath(name); err == nil && !isMissing(path) {
 		identity, err := security.LoadIdentity(path)
