@@ -12,6 +12,7 @@
 - **Third find.** A process that had not been a member could not tell a jump from its own start, so a jump at a second restart was not recorded. Its clock cannot tell, but the roster can:
   a gain beyond the last batch is real time only if a process has kept running that was a member at the gain. The replica keeps the gains before its first lease, and drops them at a packet of such a process.
   The expiry service records the others. This is the deleter's rule too, which counts only time that a member has measured.
+  The first version took the roster from the process's own map. A wiped node has none yet, and recorded its absence as a jump. The version of the sender's map counts too.
 - **Rejected.**
 
   | Option | Objection |

@@ -68,7 +68,7 @@ func (r *Replica) handlePacket(p *peer, received *packet) {
 	r.log.demand = max(r.log.demand, received.Demand)
 	r.log.raiseHighest(received.Highest)
 	r.recordClockGain(previousLogTime)
-	r.discardMeasuredGains(p)
+	r.discardMeasuredGains(p, received.MapVersion)
 	r.readLease.raiseStable(received.Stable)
 	if isNewest {
 		p.mapVersion = received.MapVersion

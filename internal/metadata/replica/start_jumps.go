@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,8 @@ type startJumps struct {
 
 type startGain struct {
 	object.TimeJump
-	// mapVersion is the cluster map at the gain. A member that joins later may have been away while the log continued.
+	// mapVersion is the newest cluster map that the first packet from the gain on has shown, or zero.
+	// A member that joins later may have been away while the log continued.
 	mapVersion uint64
 }
 
@@ -27,14 +29,18 @@ func (r *Replica) recordClockGain(previous time.Duration) {
 	}
 	if start, end := max(previous, r.log.highest.GetLogTime()), r.getLogTime(); end-start >= object.MinTimeJumpLength {
 		jump := object.TimeJump{Start: object.NewTimestamp(start), End: object.NewTimestamp(end)}
-		r.startJumps.gains = append(r.startJumps.gains, startGain{jump, r.state.Version})
+		r.startJumps.gains = append(r.startJumps.gains, startGain{TimeJump: jump})
 	}
 }
 
-// discardMeasuredGains drops the gains that the running process p has passed as a roster member.
-func (r *Replica) discardMeasuredGains(p *peer) {
+// discardMeasuredGains drops the gains that the running process p has passed as a roster member. It has the map with mapVersion.
+func (r *Replica) discardMeasuredGains(p *peer, mapVersion uint64) {
 	if len(r.startJumps.gains) == 0 {
 		return
+	}
+	for index := range r.startJumps.gains {
+		gain := &r.startJumps.gains[index]
+		gain.mapVersion = cmp.Or(gain.mapVersion, max(r.state.Version, mapVersion))
 	}
 	if member := r.state.GetMember(p.id); member != nil && member.Incarnation == p.disk.Incarnation {
 		r.startJumps.gains = slices.DeleteFunc(r.startJumps.gains, func(gain startGain) bool { return member.JoinedAt <= gain.mapVersion })

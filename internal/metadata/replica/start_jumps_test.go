@@ -15,11 +15,12 @@ func TestGainAtStartIsJumpUnlessMemberHasKeptRunning(t *testing.T) {
 	const lastBatch, peerLogTime = time.Hour, time.Hour + time.Minute
 	const peerID cluster.NodeID = 7
 	jump := object.TimeJumps{{Start: object.NewTimestamp(lastBatch), End: object.NewTimestamp(peerLogTime)}}
+	var peerMapVersion uint64
 	receivePacket := func(s *script, highest time.Duration) {
 		p := s.getPeer(peerID)
 		s.handlePacket(p, &packet{
 			status: status{Disk: p.disk}, BootSequence: p.disk.Sequence, ToIncarnation: s.detector.self.disk.Incarnation,
-			LogTime: peerLogTime, Highest: object.NewTimestamp(highest),
+			MapVersion: peerMapVersion, LogTime: peerLogTime, Highest: object.NewTimestamp(highest),
 		})
 	}
 	evictPeer := func(s *script) {
@@ -30,6 +31,14 @@ func TestGainAtStartIsJumpUnlessMemberHasKeptRunning(t *testing.T) {
 		expected object.TimeJumps
 	}{
 		"running member": {func(s *script) { receivePacket(s, lastBatch) }, nil},
+		"member in a map that arrives later": {func(s *script) {
+			evictPeer(s)
+			s.ObserveLogTime(object.NewTimestamp(peerLogTime - time.Second))
+			peerMapVersion++
+			receivePacket(s, lastBatch)
+			s.state.Roster = append(s.state.Roster, cluster.Member{Node: peerID, Incarnation: 1, JoinedAt: peerMapVersion})
+			receivePacket(s, lastBatch)
+		}, nil},
 		"evicted process": {func(s *script) {
 			evictPeer(s)
 			receivePacket(s, time.Second)
@@ -51,6 +60,7 @@ func TestGainAtStartIsJumpUnlessMemberHasKeptRunning(t *testing.T) {
 		"node without a replica": {func(s *script) { s.ObserveLogTime(object.NewTimestamp(peerLogTime)) }, jump},
 	} {
 		s := newScript(t, 1, 3)
+		peerMapVersion = s.state.Version
 		s.appendRound(lastBatch)
 		testCase.run(s)
 		require.Equal(t, testCase.expected, s.TakeStartJumps(), name)
