@@ -51,6 +51,9 @@ func (fs *fileServer) prepareLockCall(r *request, input *fuse.LkIn) (*volume.Han
 
 func (fs *fileServer) setLock(r *request) error {
 	input := fusedevice.GetInput[fuse.LkIn](r)
+	if r.IsResent() && input.Lk.Typ != unix.F_UNLCK {
+		return fs.finishResentLock(r, input)
+	}
 	if open, err := fs.nodes.GetFile(input.Fh); err == nil && input.Lk.Typ == unix.F_UNLCK {
 		if lost, isLost := open.Descriptor.(*volume.LostDescriptor); isLost {
 			return lost.Unlock(input)
@@ -71,6 +74,22 @@ func (fs *fileServer) setLock(r *request) error {
 		fs.sizes.SyncAppendOffsets(r, h)
 	}
 	return err
+}
+
+// finishResentLock succeeds if the previous worker granted the lock before it crashed. A caller that got an
+// error would never free it. The crash may have lost the lock, as it may any other.
+func (fs *fileServer) finishResentLock(r *request, input *fuse.LkIn) error {
+	open, err := fs.nodes.GetFile(input.Fh)
+	if err != nil {
+		return unix.ECONNABORTED
+	}
+	if holder, canLock := open.Descriptor.(interface{ HasLock(*fuse.LkIn) bool }); !canLock || !holder.HasLock(input) {
+		return unix.ECONNABORTED
+	}
+	if h, isHandle := open.Descriptor.(*volume.Handle); isHandle {
+		fs.sizes.SyncAppendOffsets(r, h)
+	}
+	return nil
 }
 
 func (fs *fileServer) getLock(r *request) error {

@@ -70,6 +70,21 @@ func (r *Record) RemoveRange(input *fuse.LkIn) {
 	}
 }
 
+// HasLock reports whether r is known to have the lock that input requests, in that mode.
+func (r *Record) HasLock(input *fuse.LkIn) bool {
+	if !r.hasRanges {
+		return false
+	}
+	requested := getLockRange(input)
+	var locks []lockRange
+	for _, recorded := range r.ranges[:r.RangeCount] {
+		if recorded.isExclusive == requested.isExclusive {
+			locks = append(locks, recorded.toLockRange())
+		}
+	}
+	return isCovered(locks, &requested)
+}
+
 // CodeRanges codes the ranges of the result of AsLost for a handover.
 func (r *Record) CodeRanges(c *codec.Coder) {
 	var ranges []recordedRange

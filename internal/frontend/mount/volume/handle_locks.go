@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
@@ -177,6 +178,21 @@ func (h *Handle) GetDirectory(w waiter) (directory string, isLinked bool, _ erro
 	}
 	current, err := f.getCommittedEntry(w)
 	return object.GetParent(current.Key), !current.IsUnlinked, err
+}
+
+// HasLock reports whether the lock that input requests has been granted through h.
+func (h *Handle) HasLock(input *fuse.LkIn) bool {
+	v := h.File.Load().volume
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return h.locks != nil && h.locks.HasLock(input)
+}
+
+// HasLock is Handle.HasLock for a lock that is lost.
+func (d *LostDescriptor) HasLock(input *fuse.LkIn) bool {
+	d.volume.mutex.Lock()
+	defer d.volume.mutex.Unlock()
+	return d.locks.HasLock(input)
 }
 
 // GetOpenerThreadID implements filelock.Descriptor.
