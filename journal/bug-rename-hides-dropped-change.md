@@ -9,6 +9,9 @@
 **Second fix.** That missed a rename by another mount, except of the nearest directory, which was recorded by its identity too. Now all directories above a change are.
 The queue takes their identities from its overlay or the cache, and reads those that neither has.
 
-**Remains.** If another mount moves the tree into a directory that was not above the change, the `sync` of that directory succeeds. The records of a drop have no keys from which to follow the move.
+**Third fix.** If another mount moved the tree into a directory that was not above the change, the `sync` of that directory succeeded. The records of a drop have no keys, but a moved
+directory has a move record under its identity. After a loss, the `sync` of an unaffected directory reads that record for each recorded ID and follows it. That costs one read for each 1,024 IDs, and nothing without a loss.
 
-**Tests.** `TestSyncOfRenamedTreeReportsItsDroppedChange`, `TestSyncOfTreeThatOtherMountHasRenamedReportsItsDroppedChange`, and the expected failure `TestSyncOfNewParentReportsDroppedChangeOfMovedTree`.
+**Remains.** The move of a single file, whose record expires, and a move by a credential with another prefix, whose records are elsewhere (`TestSyncOfNewParentReportsDroppedChangeOfMovedFile`, expected to fail).
+
+**Tests.** `TestSyncOfRenamedTreeReportsItsDroppedChange`, `TestSyncOfTreeThatOtherMountHasRenamedReportsItsDroppedChange`, and `TestSyncOfNewParentReportsDroppedChangeOfMovedTree`.

@@ -132,7 +132,15 @@ func (fs *fileSystem) runSync(r *request, run func(*request) error) error {
 	if err == nil {
 		err = cmp.Or(run(r), queue.Sync(fstree.LazyContext{Waiter: r}, at.Key))
 	}
-	return cmp.Or(err, queue.CheckLoss(at.Key, at.FileID))
+	if err = cmp.Or(err, queue.CheckLoss(at.Key, at.FileID)); err != nil || r.Opcode != fusedevice.OpFsyncDir {
+		return err
+	}
+	// Another mount may have moved a tree with a dropped change here.
+	moved, err := fs.volume.Store.FindDirectoryMovedInto(r, at.Key, queue.ListLostIDs())
+	if moved != "" {
+		return fmt.Errorf("key %q: %w", moved, writebehind.ErrDropped)
+	}
+	return err
 }
 
 // runBesideQueue serves any other request.
@@ -169,6 +177,20 @@ type lockEpochs struct {
 	fs *fileSystem
 	// dropCounts has, by handle ID, the result of Queue.GetDropCount at the first lock or the latest unlock.
 	dropCounts sync.Map
+	// mutex guards markedDropCount, the result of Queue.GetDropCount at the latest markLocks.
+	mutex           sync.Mutex
+	markedDropCount uint64
+}
+
+// markLocks precedes each lock call, so the locks that it finds after a drop were held during that.
+func (e *lockEpochs) markLocks() {
+	store := e.fs.volume.Store
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if dropCount := store.Client.Queue.GetDropCount(); dropCount != e.markedDropCount {
+		e.markedDropCount = dropCount
+		store.Locks.RecordUnattributedDrop()
+	}
 }
 
 // addInheritedDescriptors counts each descriptor of the previous worker as locked before every drop. e may be nil.
@@ -183,6 +205,7 @@ func (e *lockEpochs) addInheritedDescriptors() {
 
 func (e *lockEpochs) runLockCall(r *request, run func(*request) error) error {
 	queue, handleID := e.fs.volume.Store.Client.Queue, fusedevice.GetInput[fuse.LkIn](r).Fh
+	e.markLocks()
 	if !isAcknowledging(r) {
 		e.dropCounts.LoadOrStore(handleID, queue.GetDropCount())
 		return run(r)

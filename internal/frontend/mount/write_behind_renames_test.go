@@ -8,10 +8,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/test/expectedfailure"
+
 )
 
 // checkAfterRemoteRename calls checkMount once a change in build.tmp/lib/python has been dropped, and another mount has moved build.tmp to target.
-func checkAfterRemoteRename(t *testing.T, target string, checkMount func(*testMount)) {
+func checkAfterRemoteRename(t *testing.T, target string, checkMount func(m, other *testMount)) {
 	f := startWriteBehind(t, "-supervise")
 	m := f.queued
 	m.runShell("mkdir -p build.tmp/lib/python releases; sync .")
@@ -22,13 +23,13 @@ func checkAfterRemoteRename(t *testing.T, target string, checkMount func(*testMo
 	unblock()
 	expectErrno(t, "the first fsync", m.syncPath(""), unix.EIO)
 	check(t, os.Rename(f.other.getPath("build.tmp"), f.other.getPath(target)))
-	checkMount(m)
+	checkMount(m, f.other)
 	check(t, m.process.Signal(unix.SIGTERM))
 	require.Equal(t, 1, m.waitForExit())
 }
 
 func TestSyncOfTreeThatOtherMountHasRenamedReportsItsDroppedChange(t *testing.T) {
-	checkAfterRemoteRename(t, "build", func(m *testMount) {
+	checkAfterRemoteRename(t, "build", func(m, _ *testMount) {
 		for _, name := range []string{"build", "build/lib", "build/lib/python"} {
 			expectErrno(t, "fsync of "+name, m.syncPath(name), unix.EIO)
 		}
@@ -37,9 +38,49 @@ func TestSyncOfTreeThatOtherMountHasRenamedReportsItsDroppedChange(t *testing.T)
 }
 
 func TestSyncOfNewParentReportsDroppedChangeOfMovedTree(t *testing.T) {
-	checkAfterRemoteRename(t, "releases/build", func(m *testMount) {
+	checkAfterRemoteRename(t, "releases/build", func(m, other *testMount) {
 		expectErrno(t, "fsync of the tree", m.syncPath("releases/build"), unix.EIO)
-		err := m.syncPath("releases")
-		expectedfailure.Run(t, "sync of a directory succeeds although a change below it was dropped", func(t require.TestingT) { require.ErrorIs(t, err, unix.EIO) })
+		expectErrno(t, "fsync of its new parent", m.syncPath("releases"), unix.EIO)
+		other.runShell("mkdir -p archive/old empty; mv releases archive/old/; mkdir releases")
+		expectErrno(t, "fsync above the moved parent", m.syncPath("archive"), unix.EIO)
+		require.NoError(t, m.syncPath("releases"))
+		require.NoError(t, m.syncPath("empty"))
 	})
+}
+
+func TestUnlockOfOtherRecordLeavesErrorOfDroppedQueue(t *testing.T) {
+	f := startWriteBehind(t)
+	m := f.queued
+	m.runShell("mkdir job other; touch other/lock; sync .")
+	locked := m.open("other/lock", unix.O_RDWR)
+	check(t, lockBytes(locked, unix.F_WRLCK, 0, 1))
+	unblock := f.blockBatches()
+	m.write("job/result", "queued")
+	must(f.store.PutBytes(t.Context(), "job/result", []byte("conflicting")))
+	unblock()
+	expectErrno(t, "fsync elsewhere", m.syncPath("other"), unix.EIO)
+	check(t, lockBytes(locked, unix.F_WRLCK, 1, 1))
+	check(t, lockBytes(locked, unix.F_UNLCK, 1, 1))
+	expectErrno(t, "unlock of the written record", lockBytes(locked, unix.F_UNLCK, 0, 1), unix.EIO)
+	check(t, lockBytes(locked, unix.F_UNLCK, 0, 0))
+	check(t, m.process.Signal(unix.SIGTERM))
+	require.Equal(t, 1, m.waitForExit())
+}
+
+func TestSyncOfNewParentReportsDroppedChangeOfMovedFile(t *testing.T) {
+	f := startWriteBehind(t, "-supervise")
+	m := f.queued
+	m.runShell("mkdir build releases; printf old > build/f; sync .")
+	unblock := f.blockBatches()
+	m.write("build/f", "new")
+	check(t, unix.Kill(m.getStatistics().PID, unix.SIGKILL))
+	waitUntil(t, "the next worker serves", func() bool { return getError(ReadStatistics(m.directory)) == nil })
+	unblock()
+	expectErrno(t, "the first fsync", m.syncPath(""), unix.EIO)
+	check(t, os.Rename(f.other.getPath("build/f"), f.other.getPath("releases/f")))
+	expectErrno(t, "fsync of the file", m.syncPath("releases/f"), unix.EIO)
+	err := m.syncPath("releases")
+	expectedfailure.Run(t, "sync of a directory succeeds although a change of a file in it was dropped", func(t require.TestingT) { require.ErrorIs(t, err, unix.EIO) })
+	check(t, m.process.Signal(unix.SIGTERM))
+	require.Equal(t, 1, m.waitForExit())
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 
 	"tierstore.example/tierstore/internal/base/codec"
 	"tierstore.example/tierstore/internal/base/object"
@@ -108,14 +109,45 @@ func (s *Store) findOrphanedMove(w waiter, key string) (clientcore.Version, erro
 	if err != nil || !record.Exists() {
 		return 0, err
 	}
-	var target fstree.Address
-	err = codec.Decode(record.Data, &target)
-	if err != nil {
-		return 0, fmt.Errorf("decode move record %q: %w", key, err)
-	}
-	directory, err := s.Resolve(w, &target, s.Fetch)
+	directory, err := s.resolveMove(w, record)
 	if err != nil || directory.Exists() {
 		return 0, err
 	}
 	return record.Version, nil
+}
+
+// resolveMove returns the current state of the object that has the move record.
+func (s *Store) resolveMove(w waiter, record *fstree.Record) (*fstree.Record, error) {
+	var target fstree.Address
+	if err := codec.Decode(record.Data, &target); err != nil {
+		return nil, fmt.Errorf("decode move record %q: %w", record.Key, err)
+	}
+	return s.Resolve(w, &target, s.Fetch)
+}
+
+// FindDirectoryMovedInto returns the key of a directory with one of fileIDs that has ever been moved and is now under parent, or "".
+func (s *Store) FindDirectoryMovedInto(w waiter, parent string, fileIDs []uint64) (key string, _ error) {
+	reads := make([]clientcore.ReadRequest, len(fileIDs))
+	for index, fileID := range fileIDs {
+		reads[index] = clientcore.ReadRequest{Key: clientwire.GetFileIDKey(clientwire.DirectoryMovePrefix, s.AccessPrefix, fileID), Length: SmallFileSize}
+	}
+	const maxReadCount = 1024
+	for chunk := range slices.Chunk(reads, maxReadCount) {
+		records, err := s.Client.ReadMany(w.GetContext(), chunk...)
+		if err != nil {
+			return "", err
+		}
+		for index := range records {
+			if !records[index].Exists() {
+				continue
+			}
+			directory, err := s.resolveMove(w, (*fstree.Record)(&records[index]))
+			if err != nil {
+				return "", err
+			} else if directory.Exists() && strings.HasPrefix(directory.Key, parent) {
+				return directory.Key, nil
+			}
+		}
+	}
+	return "", nil
 }

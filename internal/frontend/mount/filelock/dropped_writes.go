@@ -39,6 +39,11 @@ func (m *Manager) RestoreDrop(openerThreadID uint32, isReported func() bool) {
 	m.markLocks(isReported, func(holder *lockHolder) bool { return !opener.isUnrelatedTo([]Locker{holder.Locker}) })
 }
 
+// RecordUnattributedDrop marks every lock, for dropped changes whose writers are unknown.
+func (m *Manager) RecordUnattributedDrop() {
+	m.markLocks(func() bool { return false }, func(*lockHolder) bool { return true })
+}
+
 // markLocks marks the locks of each holder for which isAffected, which may read /proc, returns true.
 func (m *Manager) markLocks(isReported func() bool, isAffected func(*lockHolder) bool) {
 	m.mutex.Lock()

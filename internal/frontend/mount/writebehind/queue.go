@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -197,6 +199,13 @@ func (q *Queue) CheckLoss(key string, fileID uint64) error {
 		return fmt.Errorf("key %q: %w", key, ErrDropped)
 	}
 	return nil
+}
+
+// ListLostIDs returns the FileID of each file and directory that a drop has affected, among other numbers.
+func (q *Queue) ListLostIDs() []uint64 {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.Collect(maps.Keys(q.losses.lostIndexes))
 }
 
 // Settle drains the queue and releases its directories, so that it changes nothing more unless it gets another transaction.
