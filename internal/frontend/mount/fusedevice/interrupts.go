@@ -29,7 +29,7 @@ func (c *waitingCall) scheduleCancellation(deadline time.Duration) {
 		return
 	}
 	time.AfterFunc(InterruptDelay, func() {
-		if c.ctx.Err() == nil && hasOnlyIgnorableSignals(c.threadID, c.endsOnlyWithCaller) {
+		if c.ctx.Err() == nil && hasOnlyIgnorableSignals(c.threadID, c.endsOnlyWithCaller.Load()) {
 			c.scheduleCancellation(deadline)
 		} else {
 			c.cancel(unix.EINTR)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,7 +39,7 @@ type waitingCall struct {
 	refusal       unix.Errno
 	isInterrupted bool
 	// endsOnlyWithCaller says that a cancellation may drop accepted writes, so that only a fatal signal causes one.
-	endsOnlyWithCaller bool
+	endsOnlyWithCaller atomic.Bool
 	// threadID is the caller, or zero if the kernel does not name one.
 	threadID uint32
 	// isShortened says that the call spent most of its timeout before this request.
@@ -58,7 +59,7 @@ func (s *Server) addCall(request *Request) {
 		return
 	}
 	request.call = &waitingCall{startedAt: clock.Now(), threadID: request.Pid}
-	request.call.endsOnlyWithCaller = request.Opcode == OpWrite || request.Opcode == OpFlush || request.Opcode == OpFsync
+	request.call.endsOnlyWithCaller.Store(request.isWriting())
 	s.queues.setDeadline(request, s.timeout)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -128,6 +129,18 @@ func (r *Request) GetContext() context.Context {
 		cancel(unix.ENOTCONN)
 	}
 	return ctx
+}
+
+// IgnoreHandledSignals precedes a wait whose cancellation would drop accepted writes. From then on, only a fatal signal ends the context.
+func (r *Request) IgnoreHandledSignals() {
+	if !r.isWriting() {
+		r.server.addCall(r)
+		r.call.endsOnlyWithCaller.Store(true)
+	}
+}
+
+func (r *Request) isWriting() bool {
+	return r.Opcode == OpWrite || r.Opcode == OpFlush || r.Opcode == OpFsync
 }
 
 // BlockWithoutLimit precedes a wait that outlasts the request's context, even if that has ended at

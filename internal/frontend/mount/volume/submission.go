@@ -36,8 +36,11 @@ type submission struct {
 // submitWriteBuffer requires f.mutex.
 func submitWriteBuffer(w waiter, f *File, isOwner bool) error {
 	s := submission{volume: f.volume, file: f, buffer: f.WriteBuffer, waiter: w, startedAt: clock.Now()}
-	_, isRequest := w.(*request)
+	r, isRequest := w.(*request)
 	s.isDetachable = isRequest && !isOwner && f.isChangedInPlace()
+	if isRequest && !s.isDetachable {
+		r.IgnoreHandledSignals()
+	}
 	if f.isPending() {
 		s.volume.mutex.Lock()
 		f.handleEvent(openfile.StartCommit)
