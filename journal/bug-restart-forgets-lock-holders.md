@@ -28,3 +28,9 @@ without a lock prolongs the fence of a `flock`, and an unlock cannot end it, bec
 
 **Tests.** `TestRestartedMountFencesHolderUntilItsClose`, `TestRestartedMountFencesHolderThatHasJoinedOtherCreator`,
 `TestRestartedMountFencesHolderWithOnlyMapping`, and `TestRemountFencesLockHolder` of the CSI driver.
+
+**Holders that `/proc` hides.** A mount without privileges cannot list the descriptors of another user's process, and took that for a close. A process that took or opened the lock now keeps the fence until it exits,
+if it cannot be inspected and is older than the mount (`TestUninspectableHolderIsFencedUntilItsExit`). A holder outside the new mount's PID namespace gets `EPERM` from it in any case.
+
+**Open.** Without the records nothing says which descriptor had a lock (`TestRestartedMountFencesHolderWithoutRecords`, expected to fail). Neither does a hidden process show that it has inherited one, and the IDs of a record
+mean nothing in another PID namespace. An open description on the dead mount does not show whether it has the lock (`TestOtherDescriptorKeepsNoFenceOfFlock`, expected to fail).

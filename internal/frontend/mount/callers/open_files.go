@@ -1,9 +1,11 @@
 package callers
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -64,6 +66,21 @@ func ListOpenFiles(processID uint32, deviceNumber uint64) OpenFiles {
 	found := make(OpenFiles)
 	addOpenFiles(found, processID, deviceNumber)
 	return found
+}
+
+// IsUninspectable reports whether a process exists that may have started before startedBy, a time as that
+// of ReadStartTime, and whose descriptors /proc withholds. That applies to those of other users, unless the caller is privileged.
+func IsUninspectable(processID uint32, startedBy time.Duration) bool {
+	if processID == 0 || errors.Is(unix.Kill(int(processID), 0), unix.ESRCH) {
+		return false
+	}
+	// With the option hidepid, /proc lacks the process.
+	if _, err := listNumbers(processID, "fd"); err == nil {
+		return false
+	}
+	status := ReadStatus(processID)
+	hasExited := strings.HasPrefix(status.GetText("State"), "Z") && status.GetNumber("Threads", 10) == 1
+	return !hasExited && ReadStartTime(processID) <= startedBy
 }
 
 func addOpenFiles(found OpenFiles, processID uint32, deviceNumber uint64) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -103,6 +104,8 @@ type formerLock struct {
 	Locker
 	// descriptor is the latest that was found of the file.
 	descriptor callers.OpenFile
+	// restoredAt is a time as that of callers.ReadStartTime. A later process has only reused the holder's ID.
+	restoredAt time.Duration
 	// removeFence is nil once it has been called.
 	removeFence func()
 }
@@ -110,6 +113,11 @@ type formerLock struct {
 // findDescriptor returns the zero value if found lacks the file.
 func (l *formerLock) findDescriptor(found callers.OpenFiles) callers.OpenFile {
 	return cmp.Or(found[l.FileID], found[l.OpenedInode])
+}
+
+// hasUninspectableHolder reports whether a process that has taken or opened the lock may have it, whatever /proc shows.
+func (l *formerLock) hasUninspectableHolder() bool {
+	return callers.IsUninspectable(l.ProcessID, l.restoredAt) || !l.IsProcessLock && callers.IsUninspectable(l.OpenerProcessID, l.restoredAt)
 }
 
 // setDescriptor ends the fence if found lacks the file.
@@ -135,10 +143,11 @@ type formerMounts struct {
 // ContinueMounts precedes every other call. It fences the holders of the locks of mounts, and records the later holders in file.
 func (m *Manager) ContinueMounts(mounts []restartrecords.FormerMount, file io.WriterAt) {
 	m.holders.records.slots.Files = []io.WriterAt{file}
+	startedAt := callers.ReadStartTime(uint32(os.Getpid()))
 	for _, recorded := range mounts {
 		former := &formerMount{FormerMount: recorded}
 		for record := range restartrecords.IterateRecords(recorded.Content, lockerSlotSize) {
-			if lock := new(formerLock); codec.Decode(record, &lock.Locker) == nil {
+			if lock := (&formerLock{restoredAt: startedAt}); codec.Decode(record, &lock.Locker) == nil {
 				lock.removeFence = m.addLostHolder(&lockHolder{Locker: lock.Locker, isOfFormerMount: true})
 				former.locks = append(former.locks, lock)
 			}
@@ -174,7 +183,7 @@ func (f *formerMount) removeClosedLocks() {
 	processFiles := make(map[uint32]callers.OpenFiles)
 	for _, lock := range f.locks {
 		switch {
-		case lock.descriptor.IsOpen():
+		case lock.descriptor.IsOpen() || lock.hasUninspectableHolder():
 		case lock.IsProcessLock:
 			if processFiles[lock.ProcessID] == nil {
 				processFiles[lock.ProcessID] = callers.ListOpenFiles(lock.ProcessID, f.DeviceNumber)
