@@ -14,3 +14,8 @@
 
 **The fault tests.** `TestKillOfMountsLosesNothing` then failed with `EIO` from a read of a file whose write in place the kill had dropped. That is the intended answer. Accepting `EIO` for reads
 would have loosened every scenario, so the tests' application now calls `fsync` after its own failed write, as the manual says, and any `EIO` of a read still fails the test.
+
+**A lock of an ancestor reopened it.** A model acting as tester let PostgreSQL's launcher hold an unrelated `flock` during a crash of the worker, and lost 40 of 60 bookings. The records were deleted because the lost lock fenced
+the writer, but that fence ends when the launcher closes its descriptor. Such a record now names the writer's parent, or the writer if the parent is the holder, and refuses that process and its descendants
+for as long as it runs, until one of them calls `fsync`. Others read the committed bytes as before, so the next holder can still recover. The ID lies in the padding of the record, which earlier releases ignore.
+The test is `TestDroppedWriteOutlastsLockOfAncestor`. A writer that itself holds an unrelated lock still counts as a holder: SQLite's locks are in another file than its log.

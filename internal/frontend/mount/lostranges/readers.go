@@ -38,7 +38,20 @@ func findApplicationRoot(threadID uint32) uint32 {
 func (r *recordFields) overlaps(start, end int64) bool { return r.start < end && start < r.end }
 
 // isSettled reports whether the record matters only to descriptors that are already open.
-func (r *recordFields) isSettled() bool { return r.onlyHandleID != 0 || r.firstExemptMemberID != 0 }
+func (r *recordFields) isSettled() bool { return r.isOnlyForWriter() || r.firstExemptMemberID != 0 }
+
+// isOnlyForWriter reports whether the record refuses no other descriptor than onlyHandleID.
+func (r *recordFields) isOnlyForWriter() bool {
+	return r.onlyHandleID != 0 && (r.descendantID == 0 || !callers.IsThreadRunning(r.descendantID))
+}
+
+// getRootID returns the process whose descendants rely on the write.
+func (r *recordFields) getRootID() uint32 {
+	if r.onlyHandleID != 0 {
+		return r.descendantID
+	}
+	return r.rootID
+}
 
 // continueAfterCrash returns false if the record is of no more use. The IDs of descriptors start again at another number.
 func (r *recordFields) continueAfterCrash() bool {
@@ -64,15 +77,17 @@ func (a *ancestry) mayDescendFrom(processID uint32) bool {
 // refusesReader takes the ID of a descriptor, and its position among the IDs of this worker.
 func (r *recordFields) refusesReader(handleID, position uint64, caller *ancestry) bool {
 	switch {
-	case r.onlyHandleID != 0:
-		return handleID == r.onlyHandleID
-	case r.firstExemptID == 0 || position < r.firstExemptID:
+	case r.onlyHandleID != 0 && handleID == r.onlyHandleID:
+		return true
+	case r.isOnlyForWriter():
+		return false
+	case r.onlyHandleID == 0 && (r.firstExemptID == 0 || position < r.firstExemptID):
 		return true
 	case r.firstExemptMemberID == 0 || position < r.firstExemptMemberID:
-		return caller.mayDescendFrom(r.rootID)
+		return caller.mayDescendFrom(r.getRootID())
 	}
-	return clock.Now()-r.reportedAt < reactionTime && caller.mayDescendFrom(r.rootID) &&
-		!caller.mayDescendFrom(r.reporterID) && !callers.IsSameProcess(caller.threadID, r.rootID)
+	return clock.Now()-r.reportedAt < reactionTime && caller.mayDescendFrom(r.getRootID()) &&
+		!caller.mayDescendFrom(r.reporterID) && !callers.IsSameProcess(caller.threadID, r.getRootID())
 }
 
 // IsEmpty is true only if no range is lost.
@@ -92,7 +107,7 @@ func (t *Table) hasLostRecord(fileID uint64, isMatch func(*record) bool) bool {
 
 // IsAffected reports whether a loss in [start, end) may refuse other descriptors than its writer's.
 func (t *Table) IsAffected(fileID uint64, start, end int64) bool {
-	return t.hasLostRecord(fileID, func(lost *record) bool { return lost.onlyHandleID == 0 && lost.overlaps(start, end) })
+	return t.hasLostRecord(fileID, func(lost *record) bool { return lost.overlaps(start, end) && !lost.isOnlyForWriter() })
 }
 
 // IsUnreported reports whether the file has a loss that its application has not been told of.
@@ -128,10 +143,10 @@ func (t *Table) Report(fileID uint64, threadID uint32) (isNew bool) {
 		if lost.isSettled() {
 			continue
 		}
-		if lost.firstExemptID == 0 {
+		if lost.firstExemptID == 0 && lost.onlyHandleID == 0 {
 			lost.firstExemptID, isNew = handleID, true
 		}
-		if caller.mayDescendFrom(lost.rootID) {
+		if caller.mayDescendFrom(lost.getRootID()) {
 			lost.reportedAt, lost.reporterID = clock.Now(), processID
 			lost.firstExemptMemberID, isNew = handleID, true
 		}

@@ -44,6 +44,8 @@ type recordFields struct {
 	rootID uint32
 	// isLost is false while the bytes may still be committed.
 	isLost bool
+	// descendantID is that of the Write. It lies in what is padding for earlier releases.
+	descendantID uint32
 }
 
 // storage allocates records in a file that outlives the worker and the mount.

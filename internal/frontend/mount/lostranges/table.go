@@ -57,8 +57,6 @@ type Table struct {
 type Change struct {
 	records []*record
 	rootID  uint32
-	// hasInheritedLock is that of any of the writes.
-	hasInheritedLock bool
 }
 
 // Write describes a write in place to [Start, End).
@@ -68,8 +66,9 @@ type Write struct {
 	ThreadID   uint32
 	// OnlyHandleID, unless it is zero, is the only descriptor that can have relied on the write.
 	OnlyHandleID uint64
-	// HasInheritedLock says that OnlyHandleID holds only if a lost lock fences the writer's relatives, as after a crash.
-	HasInheritedLock bool
+	// DescendantID is zero unless an ancestor of the writer holds the lock. OnlyHandleID then holds only if a lost lock fences
+	// the writer's relatives, as after a crash, and not for the process DescendantID and its descendants, which can outlast that fence.
+	DescendantID uint32
 	// IsExempt says that no reader can be misled by the loss of the write.
 	IsExempt bool
 }
@@ -87,7 +86,7 @@ func (t *Table) lock() {
 	t.mutex.Lock()
 	if len(t.queued) > 0 && t.config.GetDropCount() != t.queuedDropCount {
 		for change := range t.queued {
-			t.loseChange(change)
+			t.loseChange(change, false)
 		}
 		clear(t.queued)
 	}
@@ -175,14 +174,15 @@ func (t *Table) AddWrite(change *Change, write Write) (*Change, error) {
 	}
 	t.lock()
 	defer t.unlock()
-	change.hasInheritedLock = change.hasInheritedLock || write.HasInheritedLock
 	var last *record
 	if count := len(change.records); count > 0 {
 		last = change.records[count-1]
 	}
-	isAdjacent := last != nil && write.Start <= last.end && write.End >= last.start && write.OnlyHandleID == last.onlyHandleID
+	isAdjacent := last != nil && write.Start <= last.end && write.End >= last.start && write.OnlyHandleID == last.onlyHandleID && write.DescendantID == last.descendantID
 	if !isAdjacent && (last == nil || len(change.records) < maxChangeRecordCount && t.storage.getUsedCount() < maxRecordCount/2) {
-		added, err := t.addRecord(write.FileID, &recordFields{start: write.Start, end: write.End, onlyHandleID: write.OnlyHandleID, rootID: change.rootID})
+		added, err := t.addRecord(write.FileID, &recordFields{
+			start: write.Start, end: write.End, onlyHandleID: write.OnlyHandleID, rootID: change.rootID, descendantID: write.DescendantID,
+		})
 		if err != nil {
 			t.config.Logger.Error("refusing a write in place", "error", err)
 			return change, unix.EBUSY
@@ -191,7 +191,7 @@ func (t *Table) AddWrite(change *Change, write Write) (*Change, error) {
 		return change, nil
 	}
 	last.start, last.end = min(last.start, write.Start), max(last.end, write.End)
-	if last.onlyHandleID != write.OnlyHandleID {
+	if last.onlyHandleID != write.OnlyHandleID || last.descendantID != write.DescendantID {
 		last.onlyHandleID = 0
 	}
 	return change, nil
@@ -211,7 +211,7 @@ func (t *Table) addRecord(fileID uint64, fields *recordFields) (*record, error) 
 				return false
 			} else if !lost.isSettled() {
 				merged.start, merged.end = min(merged.start, lost.start), max(merged.end, lost.end)
-				merged.firstExemptID = 0
+				merged.firstExemptID, merged.onlyHandleID = 0, 0
 			}
 			t.storage.removeRecord(lost)
 			return true
@@ -267,14 +267,13 @@ func (t *Table) Lose(change *Change, isLockLost bool) {
 	if change != nil {
 		t.lock()
 		defer t.unlock()
-		change.hasInheritedLock = change.hasInheritedLock && !isLockLost
-		t.loseChange(change)
+		t.loseChange(change, isLockLost)
 	}
 }
 
-func (t *Table) loseChange(change *Change) {
+func (t *Table) loseChange(change *Change, isLockLost bool) {
 	for _, lost := range change.records {
-		if change.hasInheritedLock {
+		if lost.descendantID != 0 && !isLockLost {
 			lost.onlyHandleID = 0
 		}
 		t.loseRecord(lost)
@@ -293,7 +292,7 @@ func (t *Table) Enqueue(change *Change, dropCount uint64) {
 	t.lock()
 	defer t.unlock()
 	if dropCount != t.config.GetDropCount() {
-		t.loseChange(change)
+		t.loseChange(change, false)
 	} else {
 		t.queued[change], t.queuedDropCount = true, dropCount
 	}

@@ -31,9 +31,9 @@ func (f *File) writeAtOffset(r *request, offset int64, data []byte) (err error) 
 	if isInPlace {
 		// A synchronous write reports its own failure. One that only extends a file through a write-only descriptor is a log's append.
 		write.IsExempt = input.Flags&unix.O_DSYNC != 0 || !fstree.IsReadable(input.Flags) && offset >= known.Size
-		if isHolder, descendsFromHolder := f.volume.Store.Locks.FindCallersLocks(r); descendsFromHolder {
+		if isUnderLock, descendantID := f.volume.Store.Locks.FindCallersLocks(r); isUnderLock {
 			// Others wait for the unlock, and must be able to recover as after a crash of the holder.
-			write.OnlyHandleID, write.HasInheritedLock = input.Fh, !isHolder
+			write.OnlyHandleID, write.DescendantID = input.Fh, descendantID
 		}
 		if f.changedRanges, err = table.AddWrite(f.changedRanges, write); err != nil {
 			return err
