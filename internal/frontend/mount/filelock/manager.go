@@ -178,19 +178,29 @@ func (m *Manager) releaseFile(f *lockedFile) {
 // maintainFile ends a delegation, and repeats a publication that failed.
 func (m *Manager) maintainFile(f *lockedFile) {
 	v := m.volume
-	for clock.Sleep(v.Context, delegationIdleTime/2) == nil && f.mutex.Acquire(v.Context, 1) == nil {
-		now := clock.Now()
-		isIdle := len(f.locks) == 0 && now-f.changedAt > delegationIdleTime
-		if f.isInTable && !f.isPublished && (!f.isDelegated || isIdle || now-f.delegatedAt > DelegationTime) {
-			v.RunInBackground("publish locks", func(w waiter) error { return m.publishLocks(w, f) })
-		}
-		if (f.isPublished || !f.isInTable) && now-f.contendedAt >= contentionTime {
-			f.isMaintained = false
-			m.releaseFile(f)
-			return
-		}
-		f.mutex.Release(1)
+	for isDone := false; !isDone && clock.Sleep(v.Context, delegationIdleTime/2) == nil; {
+		// A handover changes f without its mutex, while no background task runs.
+		v.RunInBackground("maintain locks", func(waiter) error {
+			isDone = f.mutex.Acquire(v.Context, 1) != nil || m.maintainAcquiredFile(f)
+			return nil
+		})
 	}
+}
+
+// maintainAcquiredFile is one step of maintainFile. It unlocks f.mutex.
+func (m *Manager) maintainAcquiredFile(f *lockedFile) (isDone bool) {
+	now := clock.Now()
+	isIdle := len(f.locks) == 0 && now-f.changedAt > delegationIdleTime
+	if f.isInTable && !f.isPublished && (!f.isDelegated || isIdle || now-f.delegatedAt > DelegationTime) {
+		m.volume.RunInBackground("publish locks", func(w waiter) error { return m.publishLocks(w, f) })
+	}
+	if (f.isPublished || !f.isInTable) && now-f.contendedAt >= contentionTime {
+		f.isMaintained = false
+		m.releaseFile(f)
+		return true
+	}
+	f.mutex.Release(1)
+	return false
 }
 
 // getLiveLocks returns the locks of f's session. Those of a lost session stay in
