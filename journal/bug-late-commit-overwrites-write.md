@@ -10,7 +10,7 @@
 - **Third fix, for other mounts** (`TestLateCommitDoesNotOverwriteWriteOfOtherMount`). They cannot cancel a commit that they do not know. But a transaction's version never exceeds its deadline,
   however late it commits. That was 15 s ahead, and the call failed after 10 s. The deadline of a change is now 0.25 s before the end of its call, and an unknown outcome is
   not reported before that end. So whatever is written in response to the error has a later version. This assumes that the mount's estimate of log time is at most 0.25 s ahead of the leaders' clocks.
-- **Fourth fix, for a crash of the worker** (`TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfOtherMount`, `TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfNextWorker`). The ID and deadline of each attempt are
+- **Fourth fix, for a crash of the worker** (`TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfOtherSite`, `TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfNextWorker`). The ID and deadline of each attempt are
   written to the descriptors' records before it is sent. The next worker cancels it before it reports the crash, and before its own next commit of the file.
 - **Cost of those two.** A commit must reach the log 0.25 s before the timeout, and none starts later. The first error after such a crash takes a commit, or up to `--timeout` in an outage. No format changes.
 - **Rejected for them.** `IfPrefixUnchanged` since a moment shortly after the submission would cover every case, but asks every partition. A condition of that kind on one key needs a new execution rule.

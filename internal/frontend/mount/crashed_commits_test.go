@@ -57,14 +57,15 @@ func startLateWrite(t *testing.T, flags ...string) (_ *clienttest.Cluster, _ *te
 	return cluster, m, writing, patch.apply
 }
 
-func TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfOtherMount(t *testing.T) {
+func TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfOtherSite(t *testing.T) {
 	cluster, m, writing, apply := startLateWrite(t, "-supervise")
-	other := startMount(t, cluster.WriteConfig(1))
+	// The start of a second mount would close a copy of the descriptor, and so wait for the commit.
+	store := cluster.NewClient(t, 1)
 	m.crashWorker()
 	expectErrno(t, "close after the crash", writing.Close(), unix.EIO)
-	other.patch("f", 0, "Bob")
+	must(store.Apply(t.Context(), clientcore.Patch("f", 0, clientcore.Bytes([]byte("Bob")))))
 	apply()
-	other.expectContent("f", "Bob")
+	require.Equal(t, "Bob", string(must(store.Get(t.Context(), "f")).Data))
 }
 
 func TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfNextWorker(t *testing.T) {
