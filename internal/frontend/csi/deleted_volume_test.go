@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 )
 
 func TestDeletedVolumeIsNotRemounted(t *testing.T) {
@@ -18,7 +20,7 @@ func TestDeletedVolumeIsNotRemounted(t *testing.T) {
 	require.NoError(t, err)
 	killProcessGroup(h.driver)
 	h.killMountProcesses(isSupervisor)
-	waitUntil(t, "the mount is disconnected", func() bool { return isDisconnected(h.getPath("target")) })
+	waitUntil(t, "the mount is disconnected", func() bool { return supervisor.IsDisconnected(h.getPath("target"), "") })
 	h.startDriver()
 	// A repeated publication repairs the mount, as the driver's monitor does.
 	waitUntil(t, "no other operation is in progress", func() bool {

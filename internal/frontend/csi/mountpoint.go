@@ -11,14 +11,6 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 )
 
-// isDisconnected reports whether path is a FUSE mount that no process can serve
-// again. It blocks while the mount's worker is paused or restarting.
-func isDisconnected(path string) bool {
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_STATX_FORCE_SYNC, unix.STATX_MTIME, &stat)
-	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
-}
-
 // removeMountPoint detaches every mount that is stacked on path, and removes
 // the directory. The removal is never recursive, so it cannot reach a volume.
 func removeMountPoint(path string) error {

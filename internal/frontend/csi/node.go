@@ -21,6 +21,7 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
 	"tierstore.example/tierstore/internal/frontend/mount/restartrecords"
+	"tierstore.example/tierstore/internal/frontend/mount/supervisor"
 )
 
 const monitorInterval = time.Second
@@ -150,10 +151,14 @@ func (s *nodeService) mountOnTarget(ctx context.Context, publication Publication
 	return nil
 }
 
+func (s *nodeService) isDisconnected(targetPath string) bool {
+	return supervisor.IsDisconnected(targetPath, getStatePaths(s.StateDirectory, targetPath).socket)
+}
+
 // repair replaces a disconnected mount. The new one covers the old one instead
 // of detaching it, because only that propagates into running containers.
 func (s *nodeService) repair(ctx context.Context, publication Publication) error {
-	if !isDisconnected(publication.TargetPath) {
+	if !s.isDisconnected(publication.TargetPath) {
 		return nil
 	}
 	if err := checkVolumeExists(ctx, s.Store, publication.VolumeID); err != nil {
@@ -199,7 +204,7 @@ func (s *nodeService) unpublish(targetPath string) error {
 	if publication, err := readPublication(paths.record); err == nil && publication.HasWriteBehind {
 		// The pod's successor on another node must find the changes.
 		isMounted, _ := fusedevice.IsMountPoint(paths.mountPoint)
-		if isMounted && !isDisconnected(paths.mountPoint) {
+		if isMounted && !supervisor.IsDisconnected(paths.mountPoint, paths.socket) {
 			if err := mount.FlushChanges(paths.mountPoint); err != nil {
 				return fmt.Errorf("commit the pending changes of volume %q: %s: %w", publication.VolumeID, err.Error(), clientcore.ErrUnavailable)
 			}
@@ -246,7 +251,7 @@ func (s *nodeService) probePublication(ctx context.Context, recordPath string) e
 	if err != nil {
 		return err
 	}
-	if !isDisconnected(publication.TargetPath) {
+	if !s.isDisconnected(publication.TargetPath) {
 		if _, isRestored := s.restoredTargets.Load(publication.TargetPath); isRestored {
 			return nil
 		}

@@ -96,6 +96,8 @@ func Run(ctx context.Context, config Config, directory string, newWorker func() 
 	if err != nil {
 		return err
 	}
+	// This ends the connection of a killed mount, at which the calls of fusedevice.Mount would block.
+	supervisor.IsDisconnected(directory, config.ControlSocket)
 	if newWorker != nil {
 		return supervisor.Run(ctx, config.getSupervision(), newWorker, onMounted)
 	}
