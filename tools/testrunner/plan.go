@@ -144,7 +144,9 @@ func buildSuite(s suite, isRace bool) (jobs []*job, err error) {
 		return nil, err
 	}
 	patterns := []string{"."}
-	if s.shardCount > 1 {
+	if isRace && s.racePattern != "" {
+		patterns[0] = s.racePattern
+	} else if s.shardCount > 1 {
 		tests, err := runCommand(s.directory, binary, "-test.list", "^(Test|Fuzz|Example)")
 		if err != nil {
 			return nil, err

@@ -11,6 +11,8 @@ type suite struct {
 	// shardCount is the number of processes among which the tests are divided.
 	shardCount int
 	hasRace    bool
+	// racePattern, unless it is empty, selects the tests for the race detector, which then run in one process.
+	racePattern string
 	// isSlow leaves the suite out of a quick run.
 	isSlow bool
 }
@@ -38,7 +40,11 @@ var suites = []suite{
 	{directory: "internal/test/endtoend/cachelease", cpuCount: 8, shardCount: 1, isSlow: true},
 	{directory: "examples/booking/demo", cpuCount: 8, shardCount: 1},
 	// A fork flushes the descriptors of every test of a process, so these tests are parallel only as shards.
-	{directory: "internal/frontend/mount", cpuCount: 4, shardCount: 16, isSlow: true},
+	// With the race detector they take several times as long, and some exceed their limits on memory.
+	{
+		directory: "internal/frontend/mount", cpuCount: 4, shardCount: 16, isSlow: true, hasRace: true,
+		racePattern: "^Test(WritePath|Flock|AppendsAre|ConcurrentAppends|UnlockOfOtherRecord|UnlockCommits|Fsync(Reports|Commits))",
+	},
 	{directory: "internal/dev/localcluster", cpuCount: 4, shardCount: 1},
 	{directory: "internal/metadata/executor", cpuCount: 4, shardCount: 1},
 	withRace("internal/base/hotspot"), withRace("internal/base/slowlog"),

@@ -78,6 +78,8 @@ func (fs *directoryServer) releaseDirectory(r *request) error {
 	defer fs.directoryMutex.Unlock()
 	id := fusedevice.GetInput[fuse.ReleaseIn](r).Fh
 	if d := fs.directories[id]; d != nil {
+		// The kernel sends a release after the last read, which the race detector cannot see.
+		d.mutex.TryLock()
 		fs.offsetMemory.Add(-d.offsets.size)
 		fs.setPageSize(d, 0)
 		delete(fs.directories, id)
