@@ -57,7 +57,7 @@ func (c *Client) commitRequest(ctx context.Context, request clientwire.CommitReq
 		}
 		mayRetry = mayRetry && (retryCount == 1 || !errors.Is(err, ErrTooLarge))
 		if delay := getBackoffDelay(retryCount); !mayRetry || delay > time.Until(deadline) || clock.Sleep(ctx, delay) != nil {
-			getCommitControl(ctx).delayUnknownOutcome(ctx, err, deadline)
+			getCommitControl(ctx).delayUnknownOutcome(ctx, err)
 			return CommitResult{}, fmt.Errorf("commit: %w", markUndecided(&request, err))
 		}
 	}
@@ -107,7 +107,7 @@ func (c *Client) submitTransaction(ctx context.Context, request *clientwire.Comm
 	if err != nil {
 		return object.Outcome{}, false, err
 	}
-	submission, err := getCommitControl(ctx).newSubmission(now, clientwire.TransactionLifetime-age, deadline)
+	submission, err := getCommitControl(ctx).newSubmission(now, clientwire.TransactionLifetime-age, deadline, c.pool.timeout)
 	if err != nil {
 		return object.Outcome{}, false, err
 	}
