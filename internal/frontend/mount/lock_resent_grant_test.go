@@ -34,7 +34,9 @@ func TestLockThatWasGrantedBeforeCrashSucceeds(t *testing.T) {
 	check(t, lockBytes(holder, unix.F_WRLCK, 0, 1))
 	isGated.Store(true)
 	result := make(chan error, 1)
-	go func() { result <- callWithSignalsBlocked(func() error { return lockBytes(holder, unix.F_RDLCK, 0, 1) }) }()
+	go func() {
+		result <- callWithSignalsBlocked(func() error { return lockBytes(holder, unix.F_RDLCK, 0, 1) })
+	}()
 	waitUntil(t, "the downgrade is being published", isBlocked.Load)
 	m.crashWorker()
 	openGate()

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/test/expectedfailure"
-
 )
 
 // checkAfterRemoteRename calls checkMount once a change in build.tmp/lib/python has been dropped, and another mount has moved build.tmp to target.

@@ -160,11 +160,12 @@ func (r *writePathRun) execute(ctx context.Context, m *testMount, store *clientc
 			} else {
 				_, err = unix.Write(writer, []byte(record))
 			}
-			if errors.Is(err, unix.EIO) {
+			switch {
+			case errors.Is(err, unix.EIO):
 				undecided = append(undecided, record)
-			} else if err == nil && isInPlace {
+			case err == nil && isInPlace:
 				accepted = record
-			} else if err == nil {
+			case err == nil:
 				accepted += record
 			}
 		case "read":

@@ -181,8 +181,9 @@ func (m *Manager) maintainFile(f *lockedFile) {
 	for isDone := false; !isDone && clock.Sleep(v.Context, delegationIdleTime/2) == nil; {
 		// A handover changes f without its mutex, while no background task runs.
 		v.RunInBackground("maintain locks", func(waiter) error {
-			isDone = f.mutex.Acquire(v.Context, 1) != nil || m.maintainAcquiredFile(f)
-			return nil
+			err := f.mutex.Acquire(v.Context, 1)
+			isDone = err != nil || m.maintainAcquiredFile(f)
+			return err
 		})
 	}
 }
