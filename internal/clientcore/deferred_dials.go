@@ -17,6 +17,8 @@ const (
 	maxOwnSiteDials, maxOtherSiteDials = 2, 1
 	// The next deferred node is dialled after one to three times deferredDialTicks.
 	deferredDialTicks = 40
+	// While no node is usable, each site gets another dial after emptyRouteDialTicks. That tries all candidates within DefaultTimeout.
+	emptyRouteDialTicks = 40
 )
 
 var errDialDeferred = fmt.Errorf("not dialled while other nodes fail: %w", errSilent)
@@ -85,8 +87,13 @@ func (p *pool) cancelSpareDials() {
 // dialDeferredNode runs one tick. It skips the sites that the route does not lead to, except the client's own.
 func (p *pool) dialDeferredNode() {
 	current := p.route.Load().endpoints
+	if len(current) == 0 {
+		p.dialEachSite()
+		return
+	}
+	p.monitor.emptyRouteTicks = 0
 	for _, e := range p.getNodes().candidates {
-		if !e.isDeferred.Load() || e.Site != p.site && len(current) > 0 && e.Site != current[0].Site {
+		if !e.isDeferred.Load() || e.Site != p.site && e.Site != current[0].Site {
 			continue
 		}
 		remainingTicks := &p.monitor.remainingDialTicks
@@ -95,13 +102,24 @@ func (p *pool) dialDeferredNode() {
 			*remainingTicks = minTicks + rand.N(2*minTicks)
 		}
 		*remainingTicks--
-		if len(current) == 0 {
-			// No node serves, so the longer interval of a slow start does not apply.
-			*remainingTicks = min(*remainingTicks, 3*deferredDialTicks)
-		}
 		if *remainingTicks == 0 {
 			p.startProbe(e)
 		}
 		return
+	}
+}
+
+// dialEachSite runs one tick without a usable node.
+func (p *pool) dialEachSite() {
+	p.monitor.emptyRouteTicks++
+	if p.monitor.emptyRouteTicks%emptyRouteDialTicks != 0 {
+		return
+	}
+	isDialled := make(map[int]bool)
+	for _, e := range p.getNodes().candidates {
+		if e.isDeferred.Load() && !isDialled[e.Site] {
+			isDialled[e.Site] = true
+			p.startProbe(e)
+		}
 	}
 }

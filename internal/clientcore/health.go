@@ -202,8 +202,9 @@ type monitor struct {
 	dialCredit int64
 	// probeTimes is the buffer of reviewSlowNodes.
 	probeTimes []int64
-	// remainingDialTicks counts down to the dial of a deferred node. The monitor owns it.
-	remainingDialTicks int
+	// remainingDialTicks counts down to the dial of a deferred node, and emptyRouteTicks counts the
+	// consecutive ticks without a usable candidate. The monitor owns them.
+	remainingDialTicks, emptyRouteTicks int
 	startMeter
 	// quietSince is the time at which the monitor stopped before idleTicks, or zero. The monitor owns it.
 	quietSince time.Time

@@ -10,7 +10,7 @@ import (
 
 // isQuiet reports whether the monitor has no work before the next request. No request may be in flight.
 func (p *pool) isQuiet() bool {
-	return !slices.ContainsFunc(p.getNodes().endpoints, (*endpoint).needsTicks)
+	return len(p.route.Load().endpoints) > 0 && !slices.ContainsFunc(p.getNodes().endpoints, (*endpoint).needsTicks)
 }
 
 func (e *endpoint) needsTicks() bool {
