@@ -168,7 +168,7 @@ func (m *linkMonitor) runStep(interval time.Duration) {
 		}
 	case m.probation.duration > 0:
 		// This repeats the replacements that have failed.
-		n.applyRoute(m.site, false)
+		m.applyRoute(false)
 	}
 }
 
@@ -269,7 +269,7 @@ func (m *linkMonitor) checkReturn() {
 		m.changeRoute(false, true)
 	default:
 		// A direct dial may have finished just as the route changed.
-		m.network.applyRoute(m.site, true)
+		m.applyRoute(true)
 	}
 }
 
@@ -289,7 +289,7 @@ func (m *linkMonitor) changeRoute(isRelayed, isOldPathDown bool) {
 		n.config.Logger.Info("no longer relaying to a site", "site", m.site)
 	}
 	n.setRoute(m.site, isRelayed)
-	n.applyRoute(m.site, isOldPathDown)
+	m.applyRoute(isOldPathDown)
 	for _, node := range n.listNodes(m.site, 0) {
 		n.redialPeers(node.ID)
 	}

@@ -76,9 +76,10 @@ func (p *Peer) dialDirectly(ctx context.Context) (*session, error) {
 	return dialSession(ctx, p.getAddress(), p.newNamedConfig(p.id, serverName))
 }
 
-// applyRoute moves the connections to site onto its route. If isOldPathDown, it closes
+// applyRoute moves the connections to m's site onto its route. If isOldPathDown, it closes
 // the others. Otherwise it replaces them without the loss or reordering of a message.
-func (n *Network) applyRoute(site int, isOldPathDown bool) {
+func (m *linkMonitor) applyRoute(isOldPathDown bool) {
+	n, site := m.network, m.site
 	n.mutex.Lock()
 	peers := n.dialled
 	n.mutex.Unlock()
@@ -95,7 +96,7 @@ func (n *Network) applyRoute(site int, isOldPathDown bool) {
 			// A peer that is down is being dialled already.
 			_, _ = peer.getConnection()
 		case !c.isBeingReplaced.Swap(true):
-			go peer.replaceConnection(c)
+			go peer.replaceConnection(c, m.thirdSite.isSilent.Load)
 		}
 	}
 }
@@ -108,7 +109,7 @@ func (c *connection) usesOtherRoute(isRelayed bool) bool {
 }
 
 // replaceConnection dials a successor of previous, and reads its frames until it fails.
-func (p *Peer) replaceConnection(previous *connection) {
+func (p *Peer) replaceConnection(previous *connection, isRelaySilent func() bool) {
 	established, err := p.dial(p.ctx, dialBackground)
 	if err != nil {
 		previous.isBeingReplaced.Store(false)
@@ -120,13 +121,33 @@ func (p *Peer) replaceConnection(previous *connection) {
 		return
 	}
 	// The direct path is shorter, so next only queues until all that previous carries has been dispatched.
-	if err := callAndWait(p.ctx, previous, methodProbeLink, new(linkProbe), nil); err != nil {
-		previous.close(err)
+	if pingDetour(p.ctx, isRelaySilent, func(ctx context.Context) error {
+		return callAndWait(ctx, previous, methodProbeLink, new(linkProbe), nil)
+	}) != nil {
+		previous.close(errRouteChanged)
 	}
 	go previous.closeWhenDrained()
 	if next.attach(established) {
 		next.readFrames()
 	}
+}
+
+// pingDetour calls ping on a relayed connection, and cancels it if the relay's site falls silent. The link monitor has
+// left the detour, so it no longer ends that wait. One missed ping may be a late one, so the silence must last several polls.
+func pingDetour(ctx context.Context, isRelaySilent func() bool, ping func(context.Context) error) error {
+	const minSilentPollCount = 3
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for silentCount := 0; silentCount < minSilentPollCount && clock.Sleep(ctx, drainPollInterval) == nil; {
+			silentCount++
+			if !isRelaySilent() {
+				silentCount = 0
+			}
+		}
+	}()
+	return ping(ctx)
 }
 
 func (c *connection) closeWhenDrained() {
