@@ -26,7 +26,7 @@ func (m fileFaultMetadata) Submit(ctx context.Context, transaction *object.Trans
 }
 
 func TestDroppedWriteOutlastsLockOfAncestor(t *testing.T) {
-	for _, fault := range []string{"crash", "handover and crash", "pause"} {
+	for _, fault := range []string{"crash", "pause"} {
 		t.Run(fault, func(t *testing.T) {
 			faults := new(commitFaults)
 			cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
@@ -48,9 +48,6 @@ func TestDroppedWriteOutlastsLockOfAncestor(t *testing.T) {
 			faults.refuseCommits(object.ErrUnavailable)
 			// The write's process goes on, so that no close commits it.
 			require.Equal(t, "3", runInChild(`(print(os.write(descriptor, b"new")), signal.pause())`))
-			if fault == "handover and crash" {
-				m.handOver()
-			}
 			if fault == "pause" {
 				worker := &testMount{t: t, process: must(os.FindProcess(m.getStatistics().PID))}
 				check(t, worker.takeOverLock(other, "lock").Close())

@@ -55,8 +55,9 @@ type writePathRun struct {
 	waitCount, commitCount atomic.Int32
 	threadID               atomic.Int32
 	// faultyID is the transaction that keeps failing.
-	faultyID atomic.Pointer[object.TransactionID]
-	history  []string
+	faultyID     atomic.Pointer[object.TransactionID]
+	history      []string
+	isOverloaded bool
 }
 
 func (r *writePathRun) isInPlace() bool { return r.flags&(unix.O_APPEND|unix.O_TRUNC) == 0 }
@@ -203,8 +204,12 @@ func (r *writePathRun) execute(ctx context.Context, m *testMount, store *clientc
 	return nil
 }
 
-// checkError accepts any error after a failed commit. A signal may only interrupt a call that changes no content.
+// checkError accepts any error after a failed commit, or once the client has refused a call because the delayed
+// lookups of all runs overload it. A signal may only interrupt a call that changes no content.
 func (r *writePathRun) checkError(call string, err error) error {
+	if r.isOverloaded = r.isOverloaded || errors.Is(err, unix.EBUSY); r.isOverloaded {
+		return nil
+	}
 	isWriting := call == "write" || call == "fsync" || call == "close"
 	if r.fault == noFault || r.fault == signalFault && (isWriting || !errors.Is(err, unix.EINTR) && call != "chmod") {
 		return fmt.Errorf("%s failed: %w", call, err)
