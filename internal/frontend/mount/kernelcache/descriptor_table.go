@@ -208,6 +208,7 @@ func (t *Table) RestoreFile(id, nodeID uint64, at fstree.Address, flags uint32, 
 	if n == nil {
 		n = t.restoreNode(nodeID, unix.S_IFREG, at)
 	}
+	t.skipIDsOfWorker(id &^ controlHandleBit)
 	open := &OpenFile{Descriptor: opened, ID: id, Node: n, Flags: flags}
 	open.bind(t.trees.AdaptHandle)
 	t.files[id], n.openFiles, n.size = open, append(n.openFiles, open), unknownSize

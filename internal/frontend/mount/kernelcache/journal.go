@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 
@@ -38,7 +39,8 @@ type nodeJournal struct {
 	recordCount, rewriteCount int
 }
 
-// journalRecord follows its length, four bytes, in the file. If id is zero, parentID is Table.fileNodeSalt.
+// journalRecord follows its length, four bytes, in the file. If id is zero, parentID is Table.fileNodeSalt,
+// and address.FileID is Table.lastID, or zero from an older release.
 type journalRecord struct {
 	id, parentID uint64
 	name         string
@@ -108,7 +110,7 @@ func (j *nodeJournal) recordChange(table *Table, n *Node) {
 // rewrite replaces the file's content by the current nodes.
 func (j *nodeJournal) rewrite(table *Table) {
 	j.size, j.recordCount = 0, 0
-	records := j.appendRecord(nil, &journalRecord{parentID: table.fileNodeSalt})
+	records := j.appendRecord(nil, &journalRecord{parentID: table.fileNodeSalt, address: fstree.Address{FileID: table.lastID}})
 	for _, n := range table.nodes {
 		if table.isJournaled(n) {
 			records = j.appendNode(records, n)
@@ -130,11 +132,19 @@ func (t *Table) restoreNode(id uint64, fileType uint32, at fstree.Address) *Node
 	n := t.newNode(id, t.trees.Volume, fileType, at)
 	n.lookupCount = math.MaxInt64
 	t.addNode(n)
-	// Later IDs must exceed those of the previous worker, including the ones without a record.
 	if id&derivedIDBits != derivedIDBits {
-		t.lastID = max(t.lastID, id+1<<48)
+		t.skipIDsOfWorker(id)
 	}
 	return n
+}
+
+// skipIDsOfWorker makes later IDs exceed all those of the previous worker that has issued id, including the ones without
+// a record. The random part separates workers that find the same id, as they do if the journal is empty or of an older release.
+func (t *Table) skipIDsOfWorker(id uint64) {
+	const maxIDsPerWorker = 1 << 46
+	if t.lastID < id+maxIDsPerWorker {
+		t.lastID = id + maxIDsPerWorker + rand.Uint64N(maxIDsPerWorker/4)
+	}
 }
 
 // RestoreNodes adds the directories and the covered files of the previous worker, and continues file.
@@ -159,6 +169,7 @@ func (c *Cache) RestoreNodes(file *os.File) error {
 		switch fileID := record.address.FileID; {
 		case record.id == 0:
 			files.fileNodeSalt = record.parentID
+			t.skipIDsOfWorker(fileID)
 		case fstree.IsDirectoryKey(record.address.Key):
 			records[record.id] = record
 		case record.name != "":

@@ -149,8 +149,8 @@ func (n *Node) IsVolumeDirectory() bool { return n.isInVolume && n.Directory != 
 func (n *Node) isVolumeFile() bool { return n.isInVolume && n.Directory == nil }
 
 // Table holds what the kernel refers to, and is bounded by pruning and the
-// kernel's descriptor limits. IDs start at a random value, so that those of a
-// previous process are unknown and yield ESTALE.
+// kernel's descriptor limits. IDs start at a random value, and above those of
+// the workers that have crashed, so that theirs are unknown and yield ESTALE.
 type Table struct {
 	trees Trees
 	// The threads that spin on mutex must not slow its holder down.
