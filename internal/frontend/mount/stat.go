@@ -12,6 +12,9 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/volume"
 )
 
+// maxStatAttemptCount keeps constant resizes from starving a stat.
+const maxStatAttemptCount = 8
+
 // statRequest is a GETATTR of a node that is not a directory. The kernel sends the same request for
 // stat and for fstat, and names a descriptor only for a seek.
 type statRequest struct {
@@ -34,11 +37,7 @@ func (fs *attributeServer) getAttributes(r *request) (err error) {
 		return err
 	}
 	s.isSeek = input.Flags()&fuse.FUSE_GETATTR_FH != 0 && s.open != nil
-	start, err := s.node.BeginStat(volume.Caller{Request: r})
-	if err != nil {
-		return err
-	}
-	s.found, err = fs.statWithTimes(r, &s.target)
+	start, err := s.readState(r)
 	if err == nil && s.node.Directory == nil && !s.isSeek {
 		var named *fstree.Entry
 		named, err = s.findStateAtLookup(r)
@@ -59,6 +58,20 @@ func (fs *attributeServer) getAttributes(r *request) (err error) {
 		fillAttributes(&fusedevice.AddOutput[fuse.AttrOut](r).Attr, &s.found)
 	}
 	return err
+}
+
+// readState sets s.found, and returns the state of the node before that. The size of a resize that has ended meanwhile may be older
+// or newer than s.found, so it reads again.
+func (s *statRequest) readState(r *request) (start kernelcache.StatStart, err error) {
+	for attemptCount := 1; ; attemptCount++ {
+		start, err = s.node.BeginStat(volume.Caller{Request: r})
+		if err == nil {
+			s.found, err = s.fs.statWithTimes(r, &s.target)
+		}
+		if err != nil || !s.node.HasResizedSince(start) || attemptCount == maxStatAttemptCount {
+			return start, err
+		}
+	}
 }
 
 // prepareReply brings the kernel's size and pages, and the passes, in line with s.found.

@@ -5,11 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 )
 
@@ -61,4 +63,58 @@ func TestStatBesideCommitShowsEarlierWrite(t *testing.T) {
 	hold.Store(&commit)
 	require.EqualValues(t, 2, must(path.Stat()).Size())
 	commit()
+}
+
+// heldLookupMetadata calls and removes hold, if that is set, before a lookup of key.
+type heldLookupMetadata heldReplyMetadata
+
+func (heldLookupMetadata) TryLookup(object.LookupRequest) (object.LookupResult, bool) {
+	return object.LookupResult{}, false
+}
+
+func (m heldLookupMetadata) StartLookup(request object.LookupRequest, done func(object.LookupResult, error)) {
+	var hold *func()
+	if request.Key == m.key {
+		hold = m.hold.Swap(nil)
+	}
+	if hold == nil {
+		m.Metadata.StartLookup(request, done)
+		return
+	}
+	go func() {
+		(*hold)()
+		m.Metadata.StartLookup(request, done)
+	}()
+}
+
+func TestStatAcrossTwoResizesShowsNoMixedState(t *testing.T) {
+	var lookupHold, commitHold atomic.Pointer[func()]
+	cluster := clienttest.Start(t, clienttest.Options{WrapMetadata: func(_ int, metadata object.Metadata) object.Metadata {
+		return heldLookupMetadata{heldSubmitMetadata{metadata, object.Truncate, &commitHold}, "f", &lookupHold}
+	}})
+	m, store := startMount(t, cluster.WriteConfig(0)), cluster.NewClient(t, 1)
+	m.write("f", "old")
+	opened := m.open("f", unix.O_WRONLY)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	var remoteTime int64
+	isHeld := make(chan struct{})
+	resizeTwice := sync.OnceFunc(func() {
+		must(0, opened.Truncate(5))
+		must(store.Apply(t.Context(), clientcore.Truncate("f", 20)))
+		remoteTime = must(store.Stat(t.Context(), "f")).ModifyTime
+		commitHold.Store(new(func() {
+			close(isHeld)
+			// The stat may wait for the commit. If it ends later than this, it merely lacks the trigger.
+			time.Sleep(300 * time.Millisecond)
+		}))
+		calls.Go(func() { must(0, opened.Truncate(100)) })
+		<-isHeld
+	})
+	lookupHold.Store(&resizeTwice)
+	info := must(opened.Stat())
+	resizeTwice()
+	if info.ModTime().UnixNano() == remoteTime {
+		require.EqualValues(t, 20, info.Size())
+	}
 }

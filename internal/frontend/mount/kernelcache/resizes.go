@@ -59,6 +59,11 @@ func (n *Node) BeginStat(r Caller) (start StatStart, err error) {
 	return start, nil
 }
 
+// HasResizedSince reports whether the kernel may have taken another size from a resize of n since start, and the next one may have begun.
+func (n *Node) HasResizedSince(start StatStart) bool {
+	return n.resizeCallCount.Load() != start.resizeCallCount && n.resizeCount.Load() != start.resizeCount
+}
+
 func (c *resizeCall) waitUntilApplied(r Caller) (hasWaited bool, err error) {
 	if c.threadID == r.GetThreadID() {
 		return false, nil

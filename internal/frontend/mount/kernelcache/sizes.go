@@ -126,7 +126,8 @@ func (c *Cache) mayIgnoreGrowth(n *Node, size int64, start StatStart) bool {
 	}
 	c.nodes.mutex.Lock()
 	defer c.nodes.mutex.Unlock()
-	return size > n.size && n.pages.Load() == nil && n.hasOpenFile(fstree.IsWritable) && n.hasOpenFile(fstree.CanTransfer)
+	// On a node that has had a resize, the kernel may have begun the next one before the mount receives it.
+	return size > n.size && (start.resizeCallCount > 0 || n.pages.Load() == nil && n.hasOpenFile(fstree.IsWritable) && n.hasOpenFile(fstree.CanTransfer))
 }
 
 // WithholdAttributes makes the kernel pass the reply to the caller without caching it.
