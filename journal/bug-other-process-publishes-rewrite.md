@@ -22,3 +22,5 @@ A longer wait cannot help, because the rename holds the inode's lock, which an e
 - **Cost.** The refusal, where a local disk succeeds. The writer's own rename, and that of a log with `O_APPEND`, still commit the file.
 - **A first attempt was undone.** 0f5af82 made only a file with `O_TRUNC` a rewrite of the empty version. A model acting as tester showed that the close of any other overwrote an acknowledged append of another site,
   and that a rename that was killed during a stall dropped the whole file ([bug-killed-rename-fails-close.md](bug-killed-rename-fails-close.md)).
+- **A tester of this fix** (a model) showed that the close committed the extended attributes again, over another site's, and that a second rename and the directory's `fsync` no longer took the file for new (`TestNewFileStaysNewAfterExclusiveRename`).
+- **Remains.** After the exclusive rename, another site's write in place fails the creator's close with `ESTALE`, even without `O_TRUNC` (`TestCreatorAndWriterOfOtherRangeSucceedAfterExclusiveRename`). Committing that content as a patch is what overwrote appends.

@@ -23,8 +23,8 @@ func newBatchCommand() *cobra.Command {
 		Short: "Run a command in one transaction on a mount",
 		Long: `Runs COMMAND in a private view of its directory, and commits all of its changes
 at once if it exits with status 0. With CAP_SYS_ADMIN, COMMAND has the view in place of
-the volume. Otherwise a command fails if it changes the volume by an absolute path,
-or stores the path of its working directory in a file.
+the volume. Otherwise a change of the volume by an absolute path gets EROFS, and a command
+that stores the path of its working directory in a file fails.
 
 The exit status is that of COMMAND, or 75 if the commit met a conflict.`,
 		Example: `  tierstore batch -- tar -xf /tmp/fares.tar

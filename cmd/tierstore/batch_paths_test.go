@@ -52,12 +52,12 @@ func TestBatchCommitsNoPathOfItsView(t *testing.T) {
 	requireContent("plain", "plain\n")
 
 	for _, script := range []string{
-		`echo x > "$0/absolute" || true`, `echo x >> "$0/plain"`, `rm "$0/plain"`, `mkdir "$0/absolute"`, `chmod 0 "$0/plain"`,
+		`echo x > "$0/absolute"`, `echo x >> "$0/plain"`, `rm "$0/plain"`, `mkdir "$0/absolute"`, `chmod 0 "$0/plain"`,
 		`echo x > plain; cat "$0/plain"`,
 	} {
 		output, err = runBatch(withoutMounts, "echo x > relative; "+script)
 		require.Error(t, err, script)
-		require.Regexp(t, `nothing was committed: "/d/\w*" was used by a path outside the transaction`, output, script)
+		require.Regexp(t, `Read-only file system|"d/plain" was changed, and then read by a path outside the transaction`, output, script)
 		require.NoFileExists(t, filepath.Join(remote, "relative"), script)
 		require.NoFileExists(t, filepath.Join(remote, "absolute"), script)
 		requireContent("plain", "plain\n")
@@ -65,7 +65,7 @@ func TestBatchCommitsNoPathOfItsView(t *testing.T) {
 	output, err = runBatch(withoutMounts, `cp "$0/plain" relative; echo changed > "$1/plain"`)
 	require.ErrorContains(t, err, "exit status 75", output)
 	output, err = runBatch(slices.Concat([]string{"sh", "-c", `exec "$@" > "$0"`, filepath.Join(local, "output")}, withoutMounts),
-		`cp "$0/plain" relative; echo done >> /dev/stdout`)
+		`mkdir "$0/cache" 2> /dev/null || true; cp "$0/plain" relative; echo done >> /dev/stdout`)
 	require.NoError(t, err, output)
 	requireContent("relative", "changed\n")
 	requireContent("output", "done\n")

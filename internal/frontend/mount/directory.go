@@ -9,7 +9,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -93,10 +92,7 @@ func (fs *directoryServer) syncDirectory(r *request) error {
 	if err != nil || !n.IsVolumeDirectory() {
 		return err
 	}
-	return volume.CommitNewFiles(r, slices.DeleteFunc(fs.volume.FindUncommittedFiles(at), func(f *volume.File) bool {
-		key, _ := f.GetLocation()
-		return object.GetParent(key) != at.Key
-	}))
+	return volume.CommitNewFiles(r, fs.volume.FindNewFiles(at))
 }
 
 func (fs *directoryServer) readDirectory(r *request) error {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 const openWithoutTruncation = "d = os.open(name, os.O_WRONLY | os.O_CREAT)"
@@ -108,4 +109,34 @@ func TestUnlinkAfterKilledRenameOfNewFileLeavesNoFile(t *testing.T) {
 	check(t, err)
 	finish()
 	b.expectNames("", "")
+}
+
+func TestNewFileStaysNewAfterExclusiveRename(t *testing.T) {
+	a, b, _ := startMounts(t)
+	a.write("target", "old")
+	finish := a.startRewrite("f", openWithTruncation+`; os.setxattr(d, "user.state", b"draft"); os.fchmod(d, 0o640)`)
+	a.renameExclusively("f", "moved")
+	require.Equal(t, "draft", getUserAttribute(b.getPath("moved")))
+	check(t, unix.Setxattr(b.getPath("moved"), "user.state", []byte("approved"), 0))
+	check(t, os.Chmod(b.getPath("moved"), 0o600))
+	expectErrno(t, "second rename", unix.Rename(a.getPath("moved"), a.getPath("target")), unix.EBUSY)
+	check(t, a.syncPath(""))
+	b.expectContent("moved", "first;")
+	finish()
+	require.Equal(t, "approved", getUserAttribute(b.getPath("moved")))
+	require.EqualValues(t, 0o600, must(os.Stat(b.getPath("moved"))).Mode())
+}
+
+func TestCreatorAndWriterOfOtherRangeSucceedAfterExclusiveRename(t *testing.T) {
+	a, b, _ := startMounts(t)
+	closeFile := a.startJob(`exec python3 -uc '
+import os
+os.write(descriptor := os.open("f", os.O_WRONLY | os.O_CREAT), b"1")
+print(); input()
+try: os.close(descriptor); print("closed")
+except OSError as error: print(error)'`)
+	a.renameExclusively("f", "moved")
+	b.patch("moved", 1, "2")
+	result := closeFile()
+	expectedfailure.Run(t, "The close of a new file gets ESTALE after another process's mv", func(t require.TestingT) { require.Equal(t, "closed\n", result) })
 }

@@ -26,7 +26,6 @@ func (m *testMount) mountOverlay() string {
 	if err := unix.Mount("overlay", local+"/merged", "overlay", 0, options); err != nil {
 		t.Skipf("overlayfs is unavailable: %v", err)
 	}
-	t.Cleanup(func() { check(t, unix.Unmount(local+"/merged", unix.MNT_DETACH)) })
 	return local + "/merged/"
 }
 
@@ -47,4 +46,17 @@ func TestOverlayReadsLowerFileTwiceAfterTransfer(t *testing.T) {
 	m.open("lower/f", unix.O_RDONLY)
 	m.expectContent("lower/f", "1")
 	require.Equal(t, "11", m.runShell(`cd `+merged+`; exec 7< f; cat f; exec 7<&-; cat f`))
+}
+
+func TestRewriteOfMappedFileSucceedsAfterOverlay(t *testing.T) {
+	skipWithoutRoot(t)
+	m := startSiteMounts(t, 1)[0]
+	merged := m.mountOverlay()
+	must(os.Stat(merged + "f"))
+	check(t, unix.Unmount(merged, unix.MNT_DETACH))
+	copyMapping, _ := mapFile(t, m.open("lower/f", unix.O_RDONLY))
+	copyMapping(1)
+	m.write("lower/f", "2")
+	m.expectContent("lower/f", "2")
+	require.Equal(t, "1", copyMapping(1))
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 )
 
 // getCachedSize sends no request.
@@ -92,4 +93,47 @@ except OSError as error: print(errno.errorcode[error.errno])
 input()'`)
 	require.Equal(t, "ESTALE\n", seek())
 	require.Equal(t, "the old content", must(m.readByCopyFileRange(reader, 0, 100)))
+}
+
+// runAfterRewriteOfMapping makes a process map a file, and returns the output of its statements after a poll has found a rewrite.
+func runAfterRewriteOfMapping(t *testing.T, hasOtherReader bool, statements string) string {
+	a, b, _ := startMounts(t)
+	a.write("f", "old")
+	// The kernel's size shows the poll.
+	flags := unix.O_PATH
+	if hasOtherReader {
+		flags = unix.O_RDONLY
+	}
+	opened, resume := a.open("f", flags), a.startJob(`exec python3 -uc '
+import ctypes, os
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+descriptor = os.open("f", os.O_RDONLY)
+map_file = lambda: ctypes.c_void_p(libc.mmap(None, ctypes.c_size_t(3), 1, 2, descriptor, ctypes.c_long(0)))
+ctypes.string_at(address := map_file(), 3)
+print(); input()
+`+statements+`
+print(ctypes.string_at(address, 3).decode())'`)
+	const content = "new and longer"
+	b.write("f", content)
+	waitUntil(t, "a poll has found the rewrite", func() bool { return getCachedSize(opened) == len(content) })
+	return strings.TrimSpace(resume())
+}
+
+// dropPages has the effect of a reclaim: MADV_DONTNEED unmaps the pages, and POSIX_FADV_DONTNEED frees them.
+const dropPages = "libc.madvise(address, ctypes.c_size_t(3), 4); os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)"
+
+func TestMappingKeepsContentThroughReclaimBesideReader(t *testing.T) {
+	require.Equal(t, "old", runAfterRewriteOfMapping(t, true, dropPages))
+}
+
+func TestRepeatedMappingIsFreshBesideOtherReader(t *testing.T) {
+	// MAP_FIXED replaces the mapping in one step, so no poll falls in between.
+	content := runAfterRewriteOfMapping(t, true, "libc.mmap(address, ctypes.c_size_t(3), 1, 0x12, descriptor, ctypes.c_long(0))")
+	expectedfailure.Run(t, "A repeated mapping shows the previous version", func(t require.TestingT) { require.Equal(t, "new", content) })
+}
+
+func TestMappingKeepsContentThroughReclaim(t *testing.T) {
+	content := runAfterRewriteOfMapping(t, false, dropPages)
+	expectedfailure.Run(t, "A private mapping changes after a reclaim", func(t require.TestingT) { require.Equal(t, "old", content) })
 }

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
@@ -45,7 +46,7 @@ func (fs *fileSystem) checkViewBypass(r *request) error {
 	case transaction == nil, isInVolume && n.Directory == nil && callers.MayHaveFileOpen(creatorID, []uint64{at.FileID}):
 		return nil
 	case isChange || !isInVolume:
-		return transaction.FailBypass(r, at.Key)
+		return unix.EROFS
 	}
 	return transaction.ObserveBypass(r, at.Key)
 }

@@ -184,6 +184,17 @@ func listChildren(threadID uint32) (processIDs []uint32) {
 // GetMappedEnd reports whether the thread's process has mapped a file with the inode number,
 // and the file offset at which the readable mappings end.
 func GetMappedEnd(threadID uint32, inode uint64) (end int64, isMapped bool) {
+	end, _, isMapped = measureMappings(threadID, inode)
+	return end, isMapped
+}
+
+// GetMappedLength returns the total length of the thread's mappings of inode.
+func GetMappedLength(threadID uint32, inode uint64) int64 {
+	_, length, _ := measureMappings(threadID, inode)
+	return length
+}
+
+func measureMappings(threadID uint32, inode uint64) (end, length int64, isMapped bool) {
 	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", threadID))
 	inodeField := fmt.Appendf(nil, " %d ", inode)
 	for line := range bytes.Lines(mappings) {
@@ -194,10 +205,10 @@ func GetMappedEnd(threadID uint32, inode uint64) (end int64, isMapped bool) {
 		var startAddress, endAddress, offset int64
 		_, err := fmt.Sscanf(string(line), "%x-%x r%s %x", &startAddress, &endAddress, new(string), &offset)
 		if err == nil {
-			end = max(end, offset+endAddress-startAddress)
+			end, length = max(end, offset+endAddress-startAddress), length+endAddress-startAddress
 		}
 	}
-	return end, isMapped
+	return end, length, isMapped
 }
 
 // copyDescriptor returns a descriptor that shares its file status flags with the thread's.

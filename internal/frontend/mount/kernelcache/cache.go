@@ -77,8 +77,8 @@ type PageState struct {
 	isBypassing atomic.Bool
 	// isSwitched says that this depends on the O_DIRECT that the mount has set.
 	isSwitched atomic.Bool
-	// unmappedVersion is a mapped version after whose rewrite the opener had no mapping, or zero.
-	unmappedVersion atomic.Uint64
+	// polled is nil until a poll has found the node's mappings outdated.
+	polled atomic.Pointer[polledMappings]
 	// isStatWaiting says that its opener is in WaitForOlderMappers.
 	isStatWaiting atomic.Bool
 }

@@ -98,9 +98,8 @@ func (p *pageRead) fitsMappings(r Caller, version *fstree.Record, currentSize in
 }
 
 // mayHaveNewMapping reports whether the node's pages have been dropped, and either a caller has
-// seen a newer version or nothing but an mmap after the rewrite explains the drop.
+// seen a newer version, or the opener has a further mapping, or nothing but an mmap by this caller explains the drop.
 func (p *pageRead) mayHaveNewMapping(r Caller, mapped *fstree.Record, isNewerVersionSeen bool) bool {
-	isNewerVersionSeen = isNewerVersionSeen || p.handle.pageState.unmappedVersion.Load() == uint64(mapped.Version)
 	others := p.cache.nodes.getReaders(p.node, p.handle)
 	if len(others) > 0 {
 		// Later opens must not make each other's mappings move.
@@ -113,41 +112,49 @@ func (p *pageRead) mayHaveNewMapping(r Caller, mapped *fstree.Record, isNewerVer
 	mappedDropCount := p.pages.mappedDropCount
 	hasOtherCause := p.pages.notificationCount > 0
 	p.pages.mutex.Unlock()
-	// The open or mmap of another process may have preceded the rewrite.
-	hasOtherCause = hasOtherCause || p.pages.outdated.Load() != mapped &&
+	hasOtherCause = hasOtherCause ||
 		slices.ContainsFunc(others, func(h *OpenFile) bool { return h.openerThreadID != p.handle.openerThreadID })
-	if len(offsets) == 0 || hasOtherCause && !isNewerVersionSeen {
+	if len(offsets) == 0 || hasOtherCause && !isNewerVersionSeen && p.handle.pageState.polled.Load() == nil {
 		return false
 	}
 	hasPages := slices.ContainsFunc(offsets, func(offset int64) bool {
 		isRequested := len(p.pages.excludeReads(readpass.Range{Start: offset, End: offset + 1})) == 0
 		return !isRequested && p.cache.config.Kernel.HasPage(r.GetContext(), p.node.ID, offset)
 	})
-	return !hasPages &&
-		(isNewerVersionSeen || p.pages.dropCount.Load() == mappedDropCount && callers.CountDescriptors(r.GetThreadID(), mapped.FileID) > 0)
+	return !hasPages && (isNewerVersionSeen || p.hasMappedSincePoll(r, mapped) ||
+		!hasOtherCause && p.pages.dropCount.Load() == mappedDropCount && callers.CountDescriptors(r.GetThreadID(), mapped.FileID) > 0)
+}
+
+// polledMappings is the least total length of an opener's mappings of the file since the rewrite of version.
+type polledMappings struct {
+	version clientcore.Version
+	length  int64
 }
 
 // noteOutdatedMappings follows a poll that has found mapped rewritten. It records what tells a later mmap from an earlier one.
 func (c *Cache) noteOutdatedMappings(n *Node, mapped *fstree.Record) {
-	pages := n.getPages()
-	if pages.outdated.Load() == mapped {
-		return
-	}
-	pages.mutex.Lock()
-	offsets, mappers := pages.mappedOffsets, maps.Clone(pages.mappers)
-	pages.mutex.Unlock()
 	for _, h := range c.nodes.getReaders(n, nil) {
-		if _, isMapper := mappers[h]; !isMapper && h.pageState.unmappedVersion.Load() != uint64(mapped.Version) {
-			if _, isMapped := callers.GetMappedEnd(h.openerThreadID, mapped.FileID); !isMapped {
-				h.pageState.unmappedVersion.Store(uint64(mapped.Version))
-			}
+		polled := h.pageState.polled.Load()
+		isKnown := polled != nil && polled.version == mapped.Version
+		if isKnown && polled.length == 0 {
+			continue
+		}
+		if length := callers.GetMappedLength(h.openerThreadID, mapped.FileID); !isKnown || length < polled.length {
+			h.pageState.polled.Store(&polledMappings{mapped.Version, length})
 		}
 	}
-	ctx, cancel := context.WithTimeout(c.config.Context, maxKernelWait)
-	defer cancel()
-	if slices.ContainsFunc(offsets, func(offset int64) bool { return c.config.Kernel.HasPage(ctx, n.ID, offset) }) && ctx.Err() == nil {
-		pages.outdated.Store(mapped)
-	}
+}
+
+// hasMappedSincePoll reports whether the opener of the handle has mapped more of the file than after the rewrite of mapped.
+func (p *pageRead) hasMappedSincePoll(r Caller, mapped *fstree.Record) bool {
+	polled, threadID := p.handle.pageState.polled.Load(), p.handle.openerThreadID
+	// Another thread's mmap may lock the address space until the fault is answered.
+	return polled != nil && polled.version == mapped.Version && p.cache.CallKernel(r, func(context.Context) error {
+		if callers.GetMappedLength(threadID, mapped.FileID) > polled.length {
+			return nil
+		}
+		return unix.ERANGE
+	}) == nil
 }
 
 // unpinForTransfer moves the mappings to the content of a transfer that needs the node's pages.

@@ -19,7 +19,7 @@ import (
 //   - A lookup returns a new node if the readers or pages of the usual one have a replaced content.
 //
 // A repeated open is always served. It shares its node if its path has no lookup, as with /proc/self/fd,
-// or if a mount covers the name or an overlay uses it, because the kernel would detach or fail that.
+// or if a mount covers the name, because the kernel would detach that.
 //
 // The two periods only predict conflicts, and choose no content.
 const (
@@ -94,7 +94,7 @@ func (n *Node) conflictsWithTruncation(flags, exemptThreadID uint32) bool {
 
 // conflictsWithReader reports whether an open with flags could use the pages of a transfer on n, or the reverse.
 func (n *Node) conflictsWithReader(flags uint32) bool {
-	return fstree.CanTransfer(flags) && !fstree.IsAppending(flags) && n.hasOpenFile(fstree.CanTransfer) && n.expectsTransfers()
+	return fstree.CanTransfer(flags) && !fstree.IsAppending(flags) && n.hasOpenFile(fstree.CanTransfer) && n.expectsTransfers() && !n.isInOverlay()
 }
 
 // findAppendNode returns the node on which an open of the file of n with flags must append, or nil. It requires s.table.mutex.
@@ -218,8 +218,7 @@ func (s *Selector) EndTruncation(n *Node, flags uint32) {
 // admitOpen reports whether h may join its node. It requires s.table.mutex.
 func (s *Selector) admitOpen(h *OpenFile) bool {
 	n := h.Node
-	// One call of an overlay may open the file several times, and the kernel repeats it only once.
-	if h.Flags&unix.O_TRUNC == 0 && !n.isInOverlay() {
+	if h.Flags&unix.O_TRUNC == 0 {
 		hidesRewrite := !fstree.IsAppending(h.Flags) && n.hasRewriteBeside(h.getContent())
 		if (hidesRewrite || n.conflictsWithReader(h.Flags) || s.hasOtherAppendNode(n, h.Flags)) && s.redirectOpen(n, h.openerThreadID, h.Flags) {
 			return false
@@ -356,7 +355,7 @@ func (s *Selector) chooseNode(threadID uint32, named *Node, found *fstree.Entry,
 		choice.node = named
 	}
 	mayBeCovered := named.unopenedLookupCount > 0 && !named.excludesMounts
-	if choice.node != named && (named.isInOverlay() || mayBeCovered && facts.test(factCovered)) {
+	if choice.node != named && mayBeCovered && facts.test(factCovered) {
 		if repeated != nil {
 			repeated.isCovered = true
 		}

@@ -19,5 +19,5 @@ func (t *Table) NoteAttributeRead(id uint64, name string) {
 	}
 }
 
-// isInOverlay reports whether the name must keep n, as if a mount covered it. It requires Table.mutex.
+// isInOverlay reports whether the readers of an unchanged file must share n. overlayfs forbids changes of a layer. It requires Table.mutex.
 func (n *Node) isInOverlay() bool { return n.unopenedLookupCount >= overlayLookup/2 }

@@ -37,8 +37,6 @@ var pageSize = int64(os.Getpagesize())
 type pageCache struct {
 	// mapped is the version that the node's mappings show, or nil.
 	mapped atomic.Pointer[fstree.Record]
-	// outdated is a value of mapped whose pages the kernel still had after its rewrite, or nil. Any later drop follows that rewrite.
-	outdated atomic.Pointer[fstree.Record]
 	// bypassedVersion is the latest version for which a poll has set O_DIRECT again.
 	bypassedVersion atomic.Uint64
 	// dropCount increases before and after each drop of pages by a notification, and at each open.

@@ -7,16 +7,14 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
 )
 
 // The programs of an unbound view still reach the volume by absolute paths. They are the descendants of its creator.
 
-// ErrViewBypassed fails an unbound view whose program uses the volume in a way that cannot be a part of the transaction.
-var ErrViewBypassed = errors.New("was used by a path outside the transaction")
+// ErrViewBypassed fails an unbound view whose program reads the committed version of a file that the view has changed.
+var ErrViewBypassed = errors.New("was changed, and then read by a path outside the transaction")
 
 // creatorAttribute is an attribute of the root of an unbound view, with which a handover passes it on.
 const creatorAttribute, creatorFormat = "tierstore.creator", "%d %d"
@@ -75,21 +73,6 @@ func (d *Directory) FindUnboundView(threadID uint32) (_ *Transaction, creatorID 
 	return nil, 0
 }
 
-// FailBypass fails the view, because its program has tried to change key outside it.
-func (t *Transaction) FailBypass(r *request, key string) error {
-	if err := t.mutex.Lock(r); err != nil {
-		return err
-	}
-	defer t.mutex.Unlock()
-	return t.failBypass(key)
-}
-
-// failBypass requires t.mutex.
-func (t *Transaction) failBypass(key string) error {
-	_ = t.checkWrite(fmt.Errorf("%q %w: %w", "/"+strings.TrimPrefix(key, t.volume.Store.Prefix), ErrViewBypassed, clientcore.ErrInvalid))
-	return unix.EROFS
-}
-
 // ObserveBypass precedes the program's open of the file at key for reading, outside the view. It makes the version
 // a condition of the commit, or fails the view if that has another content there.
 func (t *Transaction) ObserveBypass(r *request, key string) error {
@@ -101,7 +84,7 @@ func (t *Transaction) ObserveBypass(r *request, key string) error {
 	if err != nil {
 		return err
 	} else if observed.isDeleted || observed.writeBuffer != nil {
-		return t.failBypass(key)
+		return t.checkWrite(fmt.Errorf("%q %w: %w", strings.TrimPrefix(key, t.volume.Store.Prefix), ErrViewBypassed, clientcore.ErrInvalid))
 	}
 	t.observe(observed, UseVersion)
 	return nil

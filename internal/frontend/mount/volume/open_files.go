@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/fstree"
 )
@@ -192,6 +193,21 @@ func (v *Volume) FindUncommittedFiles(at fstree.Address) (result []*File) {
 		for _, f := range files {
 			_, isUnder := f.ApplyMove(at, at)
 			if f.isUncommitted() && (isUnder || at.Key == v.Store.Prefix) {
+				result = append(result, f)
+			}
+		}
+	}
+	return result
+}
+
+// FindNewFiles returns the files in the directory at whose content has had no commit since their creation.
+func (v *Volume) FindNewFiles(at fstree.Address) (result []*File) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for key, files := range v.pendingFiles {
+		for _, f := range files {
+			_, isUnder := f.ApplyMove(at, at)
+			if (f.IsNew || f.isUncommitted()) && (isUnder || at.Key == v.Store.Prefix) && object.GetParent(key) == at.Key {
 				result = append(result, f)
 			}
 		}

@@ -24,7 +24,7 @@ func (v *Volume) commitOpenFiles(r *request, source, target *fstree.Entry) error
 	files = append(files, v.files[source.FileID]...)
 	v.mutex.Unlock()
 	files = slices.DeleteFunc(files, func(open *File) bool { return !open.isDirty.Load() })
-	rename := renameCall{threadID: r.Pid, isSourceNew: source.Version == 0, hasTarget: target.Version != 0}
+	rename := renameCall{threadID: r.Pid, isSourceNew: source.Version == 0, hasTarget: target.Version != 0 && !fstree.IsDirectoryKey(target.Key)}
 	deadline := clock.Now() + WriterWaitCount*WriterWaitInterval
 	for _, open := range files {
 		err := open.runInBackground(r, rename.prepareFile)
@@ -52,7 +52,7 @@ var errRewriteIsOpen = errors.New("another process has not closed the new file")
 // renameCall has the facts of a rename that may outlast its request.
 type renameCall struct {
 	threadID uint32
-	// isSourceNew says that the source has no committed version, and hasTarget that the target has one.
+	// isSourceNew says that the source has no committed version, and hasTarget that the target is a file with one.
 	isSourceNew, hasTarget bool
 }
 
@@ -62,10 +62,10 @@ func (c renameCall) prepareFile(w waiter, f *File) error {
 	switch {
 	case !f.isRewrittenByOther(c.threadID):
 		return f.commitOrKeep(w)
+	case c.hasTarget && f.WriteBuffer.Size > 0 && (c.isSourceNew || f.IsNew && f.isPending()):
+		return errRewriteIsOpen
 	case !c.isSourceNew:
 		return nil
-	case c.hasTarget && f.WriteBuffer.Size > 0:
-		return errRewriteIsOpen
 	}
 	if err := f.commitEmptyVersion(w); err != nil {
 		return err
@@ -107,6 +107,10 @@ func (f *File) commitEmptyVersion(w waiter) error {
 	case err == nil:
 		info.Version, info.Generation, info.Size = result.Version, result.Version, 0
 		v.noteCreation(known.GetAddress(), &info)
+		// A second commit of these attributes would undo the later changes of others.
+		d := f.WriteBuffer
+		d.Attributes.Mode, d.Attributes.UID, d.Attributes.GID, d.Attributes.Extended = 0, 0, 0, nil
+		d.Mask &^= accessMask | clientcore.SetAccessTime
 	case errors.Is(err, clientcore.ErrConflict):
 		return cmp.Or(f.adoptExisting(w), err)
 	case errors.Is(err, clientcore.ErrUnknownOutcome):
