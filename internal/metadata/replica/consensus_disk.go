@@ -63,6 +63,27 @@ func (d *diskState) close() {
 	}
 }
 
+// CheckLog stops the replica if its log has been deleted.
+func (r *Replica) CheckLog() {
+	if err := r.consensus.disk.checkLinked(); err != nil {
+		defer r.unlock()
+		r.lock()
+		r.stop(err)
+	}
+}
+
+func (d *diskState) checkLinked() error {
+	// A write in progress makes the check itself.
+	if !d.logMutex.TryLock() {
+		return nil
+	}
+	defer d.logMutex.Unlock()
+	if d.log == nil {
+		return nil
+	}
+	return d.log.CheckLinked()
+}
+
 // recoverDisk opens the log, formats it if it is empty, and starts the voters.
 func (c *consensus) recoverDisk() error {
 	if err := c.config.FS.RemoveAll(getSpillDirectory(&c.config)); err != nil {

@@ -142,6 +142,7 @@ func Start(config Config) (*Service, error) {
 	group.Go(func() { s.governRecordCache(ctx) })
 	group.Go(func() { s.monitorSpace(ctx) })
 	group.Go(func() { s.watchReplacedEntries(ctx) })
+	group.Go(func() { s.watchLog(ctx) })
 	s.stop = sync.OnceFunc(func() {
 		cancel()
 		group.Wait()
@@ -275,6 +276,16 @@ func (s *Service) superviseReplica(ctx context.Context) {
 			if clock.Sleep(ctx, restartDelay) != nil {
 				return
 			}
+		}
+	}
+}
+
+// watchLog notices the deletion of an idle log, until ctx ends.
+func (s *Service) watchLog(ctx context.Context) {
+	const interval = 100 * time.Millisecond
+	for clock.Sleep(ctx, interval) == nil {
+		if current := s.GetReplica(); current != nil {
+			current.CheckLog()
 		}
 	}
 }

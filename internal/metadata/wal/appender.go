@@ -18,6 +18,8 @@ const growthStep = 64 << 10
 type appender struct {
 	file     vfs.File
 	isDirect bool
+	// countsLinks says that the file system has reported a link to file.
+	countsLinks bool
 	// size is the bytes of the synced frames, and allocatedSize those that the file is known to have.
 	size, allocatedSize int
 	// buffer holds the synced bytes of the last, partial block, which a direct write repeats.
@@ -27,10 +29,26 @@ type appender struct {
 // open starts at the beginning of file, which may have any content.
 func (a *appender) open(file vfs.File) {
 	*a = appender{file: file, isDirect: diskio.SetDirect(file), buffer: a.buffer[:0]}
+	a.countsLinks = file.Fd() != vfs.InvalidFd && !hasNoLink(file)
 	// Zeros would only add to the writes of a reused file.
 	if info, err := file.Stat(); err == nil {
 		a.allocatedSize = int(info.Size())
 	}
+}
+
+var errDeleted = errors.New("the open segment has been deleted")
+
+func hasNoLink(file vfs.File) bool {
+	var status syscall.Stat_t
+	return syscall.Fstat(int(file.Fd()), &status) == nil && status.Nlink == 0
+}
+
+// checkLinked returns an error if the next start could not find the open file.
+func (a *appender) checkLinked() error {
+	if a.file != nil && a.countsLinks && hasNoLink(a.file) {
+		return errDeleted
+	}
+	return nil
 }
 
 // appendFrame makes the bytes durable that encode appends to its argument.
@@ -51,7 +69,7 @@ func (a *appender) appendFrame(encode func(buffer []byte) []byte) (err error) {
 		return errors.Join(err, a.discardUnsyncedBytes())
 	}
 	a.size = end
-	return nil
+	return a.checkLinked()
 }
 
 // writeBlocks writes buffer from offset start through end, and pads it with zeros, which are no frame.

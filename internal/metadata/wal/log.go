@@ -409,6 +409,14 @@ func (l *Log) Write(update *Update) (err error) {
 	return nil
 }
 
+// CheckLinked returns an error if the open segment has been deleted, as Write does.
+func (l *Log) CheckLinked() error {
+	if err := l.appender.checkLinked(); err != nil {
+		return fmt.Errorf("log %s: %w", l.directory, err)
+	}
+	return nil
+}
+
 // Close releases the open files.
 func (l *Log) Close() error {
 	if l.hasWritten && l.marks.directory != nil {
