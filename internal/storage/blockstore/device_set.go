@@ -34,6 +34,8 @@ type DeviceSet struct {
 	mutex sync.Mutex
 	// epoch is Status.StorageEpoch.
 	epoch uint64
+	// announcementCount counts the changes by announceDamage.
+	announcementCount uint16
 	// hasLostDevice holds from the loss of a device until the cluster has been fully redundant.
 	hasLostDevice atomic.Bool
 }

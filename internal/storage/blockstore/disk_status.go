@@ -112,6 +112,6 @@ func (s *Store) DescribeNode(current cluster.Node, fullWeight cluster.Weight) cl
 	// A process that starts without a disk keeps the weight that its predecessor has lowered.
 	diskCount := max(1, len(s.config.Disks))
 	least, greatest := fullWeight.Scale(attachedCount, diskCount), fullWeight.Scale(expectedCount, diskCount)
-	current.Weight, current.StorageEpoch = current.Weight.Clamp(least, greatest), set.epoch
+	current.Weight, current.StorageEpoch = current.Weight.Clamp(least, greatest), set.getPublishedEpoch()
 	return current
 }

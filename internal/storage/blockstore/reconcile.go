@@ -47,6 +47,8 @@ type passResult struct {
 	// isWaitingForLive says that some of those wait for a node that answers.
 	isWaitingForLive bool
 	isAwaited        [cluster.SiteCount]bool
+	// hasUnofferedDamage says that a damaged copy was not offered, because its length is unknown.
+	hasUnofferedDamage bool
 	// needsCollection is Size.NeedsCollection.
 	needsCollection bool
 }
@@ -61,11 +63,13 @@ func (s *Store) runReconciler(ctx context.Context) {
 	interval := s.config.Tuning.ReconcileInterval
 	lastFullPass, backoff, skippedCount := time.Now(), 1, 0
 	var outages siteOutages
+	var announcement damageAnnouncement
 	for idleUntil := time.Now(); clock.Sleep(ctx, interval) == nil; {
 		m := s.config.Cluster.GetMap()
 		if m.Version == 0 {
 			continue
 		}
+		s.devices.announceDamage(m, s.lastPass.Load(), &announcement)
 		last, changeCount := s.lastPass.Load(), s.devices.index.getTotals().changeCount
 		isAwaited := outages.update(m, time.Now(), s.config.Tuning.SiteRestoreAfter)
 		isFull := time.Since(lastFullPass) > fullPassInterval
@@ -311,6 +315,8 @@ func (p *pass) offerBlocks(ctx context.Context, answers *survey, plan repairPlan
 		}
 		if checked, isWhole, _ := p.store.devices.checkLength(block.ID); isWhole {
 			p.offers.addBlock(checked, plan)
+		} else if block.isDamaged() {
+			p.result.hasUnofferedDamage = true
 		}
 	}
 	if p.offers.length >= maxCheckLength {

@@ -79,7 +79,7 @@ func (s *Store) GetStatus() Status {
 	m := s.config.Cluster.GetMap()
 	// The other nodes learn of a lost disk from the map.
 	self := m.GetNode(s.config.Self)
-	isLossKnown := self == nil || self.StorageEpoch == status.StorageEpoch
+	isLossKnown := self == nil || isSameLoss(self.StorageEpoch, status.StorageEpoch)
 	status.MapVersion = m.Version
 	status.IsMapAssessed = isLossKnown && (status.BlockCount == 0 || pass.layout == computeLayoutHash(m) && pass.unassessedCount == 0)
 	status.IsRedundancyFull = status.IsMapAssessed && !status.IsDiskSuspect && !isAnyStalled &&
