@@ -84,9 +84,6 @@ type Log struct {
 	// summary is the durable state without entries.
 	summary Update
 	marks   sequenceMarks
-	// end is that of the last durable frame, and hasWritten says that Write has set it.
-	end        frameEnd
-	hasWritten bool
 }
 
 // Open recovers the log in directory, which it creates if necessary, and
@@ -112,7 +109,7 @@ func OpenReducing(fs vfs.FS, directory string, segmentSize int, reduce func(stat
 	slices.Sort(names)
 	log := &Log{fs: fs, directory: directory, segmentSize: segmentSize}
 	log.index = &Index{fs: fs, extentSize: segmentSize / extentsPerSegment}
-	state, marker := new(Update), log.readCloseMarker()
+	state := new(Update)
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
 			log.spares = append(log.spares, fs.PathJoin(directory, name))
@@ -138,7 +135,6 @@ func OpenReducing(fs vfs.FS, directory string, segmentSize int, reduce func(stat
 	if err := log.marks.open(fs, directory); err != nil {
 		return nil, nil, err
 	}
-	log.applyCloseMarker(marker)
 	state.IsCopied = state.IsCopied || log.isOverwritten(state.Self)
 	if slices.Contains(names, CurrentMarkerName) {
 		state.IsCopied = false
@@ -254,7 +250,6 @@ func (l *Log) replaySegment(current segment, state *Update) error {
 		isCopied = isCopied || update.fileIdentity != 0 && update.fileIdentity != current.fileIdentity
 		state.IsCopied = state.IsCopied || isCopied
 		offset += frameHeaderSize + len(payload)
-		l.end = frameEnd{current.seed, offset}
 	}
 	l.segments = append(l.segments, current)
 	return nil
@@ -398,7 +393,6 @@ func (l *Log) Write(update *Update) (err error) {
 		last.recordEntries(update)
 		l.index.addFrame(l.getPath(last), last.seed, start, l.appender.size, update)
 		l.summary.merge(update, false)
-		l.end, l.hasWritten = frameEnd{last.seed, l.appender.size}, true
 		l.marks.replace(update.Self.Sequence)
 		l.marks.replaceFileSequence(l.fs, l.directory, update.Self.Sequence)
 		err = l.reclaimSegment()
@@ -419,9 +413,6 @@ func (l *Log) CheckLinked() error {
 
 // Close releases the open files.
 func (l *Log) Close() error {
-	if l.hasWritten && l.marks.directory != nil {
-		l.writeCloseMarker()
-	}
 	l.marks.close()
 	return l.appender.close()
 }
