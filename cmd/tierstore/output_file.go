@@ -66,6 +66,13 @@ func writeOutputFile(ctx context.Context, path string, content io.Reader) error 
 		}
 		defer pending.File.Close()
 	}
+	var fileSystem unix.Statfs_t
+	if err := unix.Statfs(path, &fileSystem); exists && err != nil {
+		return &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	if !exists || fileSystem.Type == unix.FUSE_SUPER_MAGIC {
+		return rewriteFile(path, pending.File)
+	}
 	return overwriteFile(path, pending.File)
 }
 
@@ -119,6 +126,20 @@ func writeSpecialFile(ctx context.Context, path string, content io.Reader) error
 	return cmp.Or(err, file.Close())
 }
 
+// rewriteFile truncates path and writes the content of source. A tierstore mount commits that atomically,
+// whereas it commits writes in place separately.
+func rewriteFile(path string, source *os.File) error {
+	if _, err := source.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, source)
+	return wrapOverwriteError(path, cmp.Or(err, file.Close()))
+}
+
 // overwriteFile gives path the content of source in place. It changes no byte of path before it has the space for all of them.
 func overwriteFile(path string, source *os.File) (err error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
@@ -154,6 +175,10 @@ func overwriteFile(path string, source *os.File) (err error) {
 	if err == nil {
 		err = file.Truncate(newInfo.Size())
 	}
+	return wrapOverwriteError(path, err)
+}
+
+func wrapOverwriteError(path string, err error) error {
 	if err != nil {
 		return fmt.Errorf("%q cannot be replaced by a rename, and may be partly overwritten: %w", path, err)
 	}
