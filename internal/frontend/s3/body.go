@@ -138,11 +138,11 @@ func (b *body) Read(buffer []byte) (count int, _ error) {
 		// A failed read ends the request's context, so a write of the bytes would hide the cause.
 		return 0, b.err
 	}
-	err := b.request.resume()
-	if err == nil && isComplete {
-		err = b.request.restoreRequestSlot()
+	if isComplete {
+		b.err = cmp.Or(b.request.resumeAfterBody(), b.err)
+	} else {
+		b.err = b.request.resume()
 	}
-	b.err = cmp.Or(err, b.err)
 	return count, b.err
 }
 

@@ -9,6 +9,7 @@ import (
 
 // A request that waits for a paused or slow client is suspended when others need what it holds: it frees most of its
 // memory and releases its slots. It keeps its connection, and queues without a timeout when its client continues.
+// No request waits for one of these while it holds a later one: a request slot, bufferMemory, a transfer slot, transferMemory.
 // See journal/bug-paused-s3-clients-stop-endpoint.md.
 const (
 	// defaultSuspensionDelay is the time in which a client must move pieceSize bytes to keep its slots.
@@ -123,27 +124,37 @@ func (r *request) resume() error {
 	}
 	r.resumingCount.Add(1)
 	defer r.resumingCount.Add(-1)
+	if err := r.reserveBufferWithin(s.bufferedSize, admission.NoMaxWait); err != nil {
+		return err
+	}
 	if r.transfer != nil {
 		if err := r.reserveTransfer(admission.NoMaxWait); err != nil {
 			return err
 		}
 	}
-	if err := r.reserveBufferWithin(s.bufferedSize, admission.NoMaxWait); err != nil {
-		return err
-	}
 	r.endSuspension()
 	return nil
 }
 
-// restoreRequestSlot precedes the work that follows a body.
-func (r *request) restoreRequestSlot() error {
-	if !r.suspension.needsRequestSlot {
-		return nil
+// resumeAfterBody is resume with the request slot, for the work that follows a body.
+func (r *request) resumeAfterBody() error {
+	s := &r.suspension
+	if s.needsRequestSlot && s.size != 0 && r.transfer == nil {
+		r.resumingCount.Add(1)
+		err := r.requests.Acquire(r.Context(), 1, admission.NoMaxWait)
+		r.resumingCount.Add(-1)
+		if err != nil {
+			return err
+		}
+		r.hasRequestSlot, s.needsRequestSlot = true, false
 	}
-	r.resumingCount.Add(1)
-	defer r.resumingCount.Add(-1)
-	err := r.requests.Acquire(r.Context(), 1, admission.NoMaxWait)
-	r.hasRequestSlot, r.suspension.needsRequestSlot = err == nil, false
+	err := r.resume()
+	if err == nil && s.needsRequestSlot {
+		// The holders of all request slots may wait for this request's transfer slot or memory, so it takes
+		// its slot beyond the limit. The limits of those resources bound the excess.
+		r.requests.Release(-1)
+		r.hasRequestSlot, s.needsRequestSlot = true, false
+	}
 	return err
 }
 
