@@ -7,4 +7,4 @@
   Host names are compared without letter case or a final dot.
 - **Tests:** `TestUploadIsNeverTakenForCreateBucket`, `TestDomainIgnoresLetterCase`.
 - **Scripts:** `s3_put_to_bucket_drops_body`.
-- **Later:** [A key that starts with the name of a bucket](bug-virtual-hosted-upload-lands-elsewhere.md) is refused too.
+- **Later:** [A key that starts with the name of a bucket](bug-virtual-hosted-upload-lands-elsewhere.md) is refused too, if its object exists.

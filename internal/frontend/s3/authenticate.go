@@ -78,7 +78,7 @@ func (r *request) verifyAccessKey(verify func(*cachedAccessKey) error) error {
 		return err
 	}
 	r.access, r.clientName, r.accessKeyID = accessKey.Access, accessKey.Name, accessKey.ID
-	r.uncheckedHostBuckets = r.getHostBuckets()
+	r.uncheckedHostKeys = r.getVirtualHostedKeys()
 	if isCached {
 		r.unconfirmedKey = accessKey
 	}
@@ -102,11 +102,11 @@ func (r *request) readWithAccessKey(readRequest clientcore.ReadRequest) (clientc
 	return objects[0], nil
 }
 
-// readAndConfirm also refuses a request whose host names a bucket.
+// readAndConfirm also refuses a path-style request that names an existing object as a virtual-hosted one.
 func (r *request) readAndConfirm(readRequests ...clientcore.ReadRequest) ([]clientcore.Object, error) {
-	accessKey, hostBucketsIndex := r.unconfirmedKey, len(readRequests)
-	for _, bucket := range r.uncheckedHostBuckets {
-		readRequests = append(readRequests, clientcore.ReadRequest{Key: bucket + "/"})
+	accessKey, hostKeysIndex := r.unconfirmedKey, len(readRequests)
+	for _, storeKey := range r.uncheckedHostKeys {
+		readRequests = append(readRequests, clientcore.ReadRequest{Key: storeKey})
 	}
 	if accessKey != nil {
 		readRequests = append(readRequests, clientcore.ReadRequest{Key: accessKeyPrefix + accessKey.ID})
@@ -122,12 +122,12 @@ func (r *request) readAndConfirm(readRequests ...clientcore.ReadRequest) ([]clie
 		}
 		return nil, errInvalidAccessKey
 	}
-	for index, bucket := range r.uncheckedHostBuckets {
-		if objects[hostBucketsIndex+index].Exists() {
-			return nil, r.newAmbiguousHostError(bucket)
+	for index, storeKey := range r.uncheckedHostKeys {
+		if objects[hostKeysIndex+index].Exists() {
+			return nil, r.newAmbiguousHostError(storeKey)
 		}
 	}
-	r.unconfirmedKey, r.uncheckedHostBuckets = nil, nil
+	r.unconfirmedKey, r.uncheckedHostKeys = nil, nil
 	return objects, nil
 }
 

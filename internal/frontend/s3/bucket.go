@@ -198,10 +198,6 @@ func (r *request) planNewBucket() (clientcore.Mutation, error) {
 	if _, err := netip.ParseAddr(r.bucket); err == nil || len(r.bucket) < 3 || len(r.bucket) > maxBucketNameLength || !bucketNamePattern.MatchString(r.bucket) {
 		return clientcore.Mutation{}, newError(codeInvalidBucketName, "bucket name %q must be a DNS name of 3 to 63 lower-case characters", r.bucket)
 	}
-	if slices.Contains(r.getHostBuckets(), r.bucket) {
-		// The bucket would stop all requests to this host.
-		return clientcore.Mutation{}, r.newAmbiguousHostError(r.bucket)
-	}
 	var attributes clientcore.Attributes
 	err := r.store.InheritAccess(r.Context(), r.getBucketKey(), &attributes)
 	attributes.Mode = cmp.Or(attributes.Mode, maxBucketMode) & maxBucketMode

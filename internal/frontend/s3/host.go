@@ -4,10 +4,13 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+
+	"tierstore.example/tierstore/internal/base/object"
 )
 
 // Outside the endpoint's domain, a virtual-hosted request for KEY has the same bytes as a path-style
-// request for the bucket that KEY starts with. So a host name that starts with a bucket's name is refused.
+// request for the bucket that KEY starts with. It is taken as path-style, and refused if it names an existing
+// object as a virtual-hosted one. A directory is no such evidence: the endpoint's own host name may start with its name.
 
 const (
 	maxBucketNameLength = 63
@@ -26,23 +29,33 @@ func (r *request) getHostname() string {
 
 func normalizeHostname(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
 
-// getHostBuckets returns the buckets of the access key that the host may name, although the request is taken as path-style.
-func (r *request) getHostBuckets() (buckets []string) {
+// getVirtualHostedKeys returns the store's keys that the request may name, although it is taken as path-style.
+// It omits directories and the keys that the access key does not cover.
+func (r *request) getVirtualHostedKeys() (storeKeys []string) {
 	hostname, domain := r.getHostname(), normalizeHostname(r.settings.Domain)
 	if _, err := netip.ParseAddr(hostname); err == nil || hostname == domain || domain != "" && strings.HasSuffix(hostname, "."+domain) {
 		return nil
 	}
-	for length := 1; length < min(len(hostname), maxBucketNameLength+1) && len(buckets) < maxHostBucketCount; length++ {
-		if bucket := hostname[:length]; hostname[length] == '.' && isBucketKey(bucket+"/") && r.isBucketVisible(bucket+"/") {
-			buckets = append(buckets, bucket)
+	// The path of a form has only a bucket.
+	if r.form != nil || object.IsDirectory(r.getStoreKey()) {
+		return nil
+	}
+	for length := 1; length < min(len(hostname), maxBucketNameLength+1) && len(storeKeys) < maxHostBucketCount; length++ {
+		if hostname[length] != '.' {
+			continue
+		}
+		bucketKey := hostname[:length] + "/"
+		if storeKey := bucketKey + r.getStoreKey(); isBucketKey(bucketKey) && object.ValidateKey(storeKey) == nil && r.authorize(storeKey, false) == nil {
+			storeKeys = append(storeKeys, storeKey)
 		}
 	}
-	return buckets
+	return storeKeys
 }
 
-func (r *request) newAmbiguousHostError(bucket string) error {
+func (r *request) newAmbiguousHostError(virtualHostedKey string) error {
 	hostname := r.getHostname()
+	bucket, key, _ := strings.Cut(virtualHostedKey, "/")
 	return newError(codeInvalidRequest,
-		"the host %q starts with the name of bucket %q; set the endpoint's domain to %q for path-style requests, or to %q for virtual-hosted ones",
-		hostname, bucket, hostname, hostname[len(bucket)+1:])
+		"the host %q starts with the name of bucket %q, which has the key %q; set the endpoint's domain to %q for path-style requests, or to %q for virtual-hosted ones",
+		hostname, bucket, key, hostname, hostname[len(bucket)+1:])
 }

@@ -30,8 +30,8 @@ type request struct {
 	clientName, accessKeyID string
 	// unconfirmedKey is set while the access key may have been revoked.
 	unconfirmedKey *cachedAccessKey
-	// uncheckedHostBuckets has the result of getHostBuckets until readAndConfirm has found them absent.
-	uncheckedHostBuckets []string
+	// uncheckedHostKeys has the result of getVirtualHostedKeys until readAndConfirm has found them absent.
+	uncheckedHostKeys []string
 	// uploader, if set, must stay open until the commit.
 	uploader *clientcore.Uploader
 	// One of form and formErr is set in a PostObject.
