@@ -93,7 +93,8 @@ func (r *request) readCopySource() (source clientcore.Object, err error) {
 	if err := cmp.Or(validateVersionID(versionID), validateCopyPreconditions(r.Header)); err != nil {
 		return source, err
 	}
-	path, unescapeErr := url.PathUnescape(escapedPath)
+	// As at Amazon, a plus sign is a space.
+	path, unescapeErr := url.QueryUnescape(escapedPath)
 	bucket, key, err := splitPath(strings.TrimPrefix(path, "/"))
 	if unescapeErr != nil || err != nil || key == "" {
 		return source, newError(codeInvalidArgument, "x-amz-copy-source is %q, expected BUCKET/KEY", escapedPath)
