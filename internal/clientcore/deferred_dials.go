@@ -71,8 +71,8 @@ func (p *pool) cancelSpareDials() {
 	}
 	candidates := p.getNodes().candidates
 	for _, e := range candidates {
-		// After a slow start, a failure is most likely a handshake that the node has shed.
-		if e.isHealthy() || e.isConnected() || e.isDeferred.Load() || e == p.preferred || e.hasFailed() && p.monitor.slowStartTicks == 0 {
+		e.hasPacedDial = e.hasPacedDial && !e.isConnected()
+		if e.isHealthy() || e.isConnected() || e.isDeferred.Load() || e.hasPacedDial || e == p.preferred || !p.isDialLate(e) {
 			continue
 		}
 		if slices.ContainsFunc(candidates, func(other *endpoint) bool {
@@ -82,6 +82,15 @@ func (p *pool) cancelSpareDials() {
 			e.requests.CancelDial()
 		}
 	}
+}
+
+// isDialLate does not rely on the suspicion of e, which is from before the dial if e was deferred.
+func (p *pool) isDialLate(e *endpoint) bool {
+	if e.hasFailed() {
+		// After a slow start, a failure is most likely a handshake that the node has shed.
+		return p.monitor.slowStartTicks > 0
+	}
+	return e.silentTicks >= p.getSilenceLimit(e)
 }
 
 // dialDeferredNode runs one tick. It skips the sites that the route does not lead to, except the client's own.
@@ -103,6 +112,7 @@ func (p *pool) dialDeferredNode() {
 		}
 		*remainingTicks--
 		if *remainingTicks == 0 {
+			e.hasPacedDial = true
 			p.startProbe(e)
 		}
 		return

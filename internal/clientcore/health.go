@@ -71,6 +71,8 @@ type health struct {
 	// The monitor owns these.
 	silentTicks, ticksSinceProbe, probeAgeTicks, hintTicks int
 	sentCountAtTick, sentCountAtProbe                      int64
+	// hasPacedDial says that dialDeferredNode has started the dial, which is then no spare one however long it takes.
+	hasPacedDial bool
 }
 
 func (h *health) isHealthy() bool { return h.status.GetCause() == nil }
