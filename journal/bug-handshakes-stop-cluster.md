@@ -65,7 +65,8 @@ Profiles of 3,000 clients showed half of both sides' time in handshakes after 15
 | With cancellation and longer silence limits | 244, 414, 850 | 2,719 | 6 |
 | **With the bound for the process** | 1,448, 2,955, 2,971 | 429 | 0 |
 | **The same, as merged** | 1,373, 2,899, 2,965 | 167 | 2 |
-| The same without the longer silence limits | 1,490, 2,199, 2,664 | 407 | 3 |
+| The same on quieter processors, with [more dials while no node is usable](bug-light-client-misses-serving-node.md) | 1,413, 2,998, 2,999 | 14 | 0 |
+| The merged one without the longer silence limits | 1,490, 2,199, 2,664 | 407 | 3 |
 
 `bench --clients 500 --rate 1500` for 15 s, with 1,500 clients and nine nodes on four vCPUs: 3,164 of 22,500 operations failed or ended unknown at `00d2e14`, and none with the fix, which served the full rate from the third second.
 

@@ -6,3 +6,4 @@
 - **Fix.** A direct attempt has no timeout of its own, and continues during the second check of the detour. A path counts as cut only if that check, which started later and needs more work, overtakes it.
 - **Cost.** None for a real cut: the same three steps take the same time.
 - **Tests.** `TestDirectAttemptThatPrecedesTheDetourIsNoCut` and `TestDirectAttemptsEndOnlyWithTheirCheck`.
+- **Result.** No node relayed in three runs of [300 nodes on eight vCPUs](limits-overload.md#300-nodes).

@@ -61,7 +61,8 @@ The next thing to try is a relay tree in the returning site before it leads, wit
 | A site; its last second is busy before the fix, and quiet with it | 821 MiB before, 860 with the fix | 32 s | 14 s |
 
 With the fix the four cores are saturated throughout, and nodes stay under their memory limit. That is 60 MiB of log a second for 18 processes, each of which still fetches entries that its executors have stored.
-No run reached a gigabyte. The runs with a site absent were stopped after their audit and before the checker's verdict. A crash of all 27 nodes under load, with 111 MiB of log and the fix, was checked:
+A later run had 1,153 MiB of log, one executor absent, and eight vCPUs. A listing succeeded after 8.1 s, and `status --check` after 10.2 s. No node exceeded 311 MiB of its 384, and every site returned the right content of all 100 keys.
+The runs with a site absent were stopped after their audit and before the checker's verdict. A crash of all 27 nodes under load, with 111 MiB of log and the fix, was checked:
 writes stalled for 6.7 s, and 2 of 16,170 operations failed.
 
 ## The stampede

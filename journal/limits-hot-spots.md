@@ -27,6 +27,16 @@ on files of 100 bytes to 2 MiB. Every read was compared with a model. All 50,706
 Disk use and descriptors were level from the tenth minute. Resident memory still rose by about 3 MiB a minute. A node's live heap was 88 MB at the end, of which the block cache had 32 MB of its 128 MiB,
 and no other item exceeded 16 MB. That suggests a filling cache and no leak, but only a longer run would show it. While the other cases saturated the cores, nine evictions occurred, and one step of several calls took 27 s.
 
+A second soak ran `all-operations.yaml` without its faults through three mounts at `00d2e14`, at 250 operations/s for 32 minutes, with nodes of 256 MiB and mounts of 512. The keys grew from 5,500 to 60,000.
+Of 480,000 operations two failed, with conflicts that outlasted their timeout. The checker found no violation. Other tests saturated its cores in the first six minutes, and the whole run had six evictions.
+
+| Minute | 6 | 16 | 26 | 31 |
+| --- | --- | --- | --- | --- |
+| One node: resident MiB, live heap in MB, descriptors | 235, 87, 142 | 242, 105, 134 | 246, not read, 148 | 250, 126, 152 |
+| Three mounts: resident MiB | 179 to 213 | 229 to 277 | 290 to 326 | 280 to 350 |
+
+Every process stayed under its limit, and the mounts' descriptors were constant. **Neither had levelled off.** The node's growth was mostly received payloads that it retains and the executors' tables. No heap profile of a mount was taken.
+
 ## Traffic
 
 | Case | Method | Result |
@@ -39,7 +49,7 @@ and no other item exceeded 16 MB. That suggests a filling cache and no leak, but
 | Their move records | Counted afterwards | All 80,671 were gone 16 minutes later |
 | Large beside small | 16 readers and 2 writers of 64 MiB objects, at about 550 MiB/s | No error or eviction. Small reads on the same client: median 9 ms, at most 197 ms. Small commits: median 80 ms, at most 760 ms |
 | Walk | `find -printf %s` of 1,052,000 files by eight processes, in 776 s | The mount peaked at 387 MiB with about 130,000 inodes, and then used under 0.5% of a core |
-| Pauses in one site | Its three nodes were paused in turn, beside the probe alone | 2 s of every 5 s: commits took at most 232 ms. 1.5 s of every 2.9 s: **one commit took 0.9 to 1.0 s** in three of four runs, two of them beside appends. The cause is unknown |
+| Pauses in one site | Its three nodes were paused in turn, beside the probe alone | 2 s of every 5 s: commits took at most 232 ms. 1.5 s of every 2.9 s: **one commit took 0.9 to 1.0 s** in three of four runs, two of them beside appends. [It is fixed](bug-voter-in-probation-waits-for-paused-sibling.md) |
 
 ## Deleted space
 
@@ -53,7 +63,7 @@ and no other item exceeded 16 MB. That suggests a filling cache and no leak, but
 ## Earlier reproductions
 
 Of 34 scripts on the core, the storage and the limits, 31 passed. `changed_ctime_blocks_restart` shows its known issue. `raft_term_reuse` no longer reaches its trigger.
-`client_collapses_on_full_windows` needs eight cores, and was not run.
+At `00d2e14` the same 31 pass. `client_collapses_on_full_windows` needs eight cores, and [fails](bug-client-collapses-on-full-windows.md#open-the-clients-own-run-queue).
 
 ## Leads
 

@@ -35,8 +35,30 @@ The mount's slowest calls exceed its timeout of 10 s. I suspect the kernel's loc
 Before, the 27 metadata nodes took 1.7 vCPUs with no load and 3.1 at 150 operations/s, mostly in socket calls and the replicas' packets. The other 123 nodes run at the lowest priority and got 0.5. That cluster was thus
 overloaded at its base rate. I did not find which change improved it, or how much of the difference is the machine's other load.
 
-**Open: a starved node takes a working link for a cut one.** No link was cut in these runs. The logs that I sampled were of nodes without the metadata role. From the code, their direct attempt has a timeout of one second of
-wall time, which such a process can miss. Each change dials all connections to a site again. Ignoring a slow check would keep a starved node from relaying around a real cut, so nothing was changed.
+**A starved node took a working link for a cut one,** which [is fixed](bug-starved-node-relays.md). No link was cut in these runs. The logs that I sampled were of nodes without the metadata role. From the code, their direct attempt has a timeout of one second of
+wall time, which such a process can miss. Each change dials all connections to a site again.
+
+## 300 nodes
+
+`crowded.yaml` at its full rate, with 300 nodes of 128 MiB and the generator on eight vCPUs of a shared machine, after [the second fix of the handshakes](bug-handshakes-stop-cluster.md#the-second-fix).
+Every run is void. None had an eviction or a relay.
+
+| Metadata nodes | Succeeded, of 307,500 | Failures end after | Commit p99 under 500 ms after |
+| --- | --- | --- | --- |
+| 9, the default | 201,301 | 2 s | **4 s** |
+| 27 | 192,605 | 1 s | 13 s |
+| 27, while 30 nodes were profiled | 105,148 | 5 s | 17 s |
+
+So the target of 5 s is met only with nine. The 27 take 4.2 to 4.7 vCPUs at the base rate of 300 operations/s, and the other 273 nodes get two. That leaves almost nothing to drain a backlog.
+
+## 20,000 clients
+
+20,000 Go clients in 40 processes each read 1 kB every 10 s from nine nodes of 512 MiB. Then 2,000 of them each asked for 500 kB and got `SIGSTOP` for 35 s. Each line is one run.
+
+| Start | Result |
+| --- | --- |
+| 140 clients a second; nodes on three vCPUs, clients on five | All were served, and no node exceeded 408 MiB or had over 5,900 descriptors at the end. No read failed during the pause, and three at the resumption. The burst of 1 GB evicted three members, and one put took 3 s |
+| 500 a second; nodes and clients share five vCPUs | **No read succeeded from the 10,000th client to the end, 100 s later.** The clients' dials and probes took the nodes' processors. No node exceeded 190 MiB |
 
 ## A burst of cold reads
 
