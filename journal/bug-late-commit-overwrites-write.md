@@ -11,7 +11,8 @@
   however late it commits. That was 15 s ahead, and the call failed after 10 s. The deadline of a change is now 0.25 s before the end of its call, and an unknown outcome is
   not reported before that end. So whatever is written in response to the error has a later version. This assumes that the mount's estimate of log time is at most 0.25 s ahead of the leaders' clocks.
 - **Fourth fix, for a crash of the worker** (`TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfOtherSite`, `TestCommitOfCrashedWorkerDoesNotOverwriteWriteOfNextWorker`). The ID and deadline of each attempt are
-  written to the descriptors' records before it is sent. The next worker cancels it before it reports the crash, and before its own next commit of the file.
+  written to the supervisor's memory before it is sent. The next worker cancels it before it reports the crash to any caller, and before its own next commit of the file.
+  The first version kept it in the descriptors' records. A model acting as tester showed that this missed the calls that were waiting at the crash, and the changes without a descriptor (`TestCallInFlightAtCrashDoesNotOverwriteLaterChange`).
 - **Cost of those two.** A commit must reach the log 0.25 s before the timeout, and none starts later. The first error after such a crash takes a commit, or up to `--timeout` in an outage. No format changes.
 - **Rejected for them.** `IfPrefixUnchanged` since a moment shortly after the submission would cover every case, but asks every partition. A condition of that kind on one key needs a new execution rule.
   A short deadline for each attempt would also end the time in which its outcome can be learned, so that a failover would drop writes.

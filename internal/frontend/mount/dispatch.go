@@ -88,6 +88,14 @@ func (fs *fileSystem) newOperations() [fusedevice.OpcodeCount]operation {
 }
 
 func (fs *fileSystem) handleRequest(r *request) unix.Errno {
+	// Nobody repeats a RELEASE, whose descriptor would keep its locks. The error of a READ may become a short count.
+	if r.IsResent() && r.Opcode != fusedevice.OpRelease && r.Opcode != fusedevice.OpRead {
+		fs.volume.Store.WaitForCrashedCommits(r)
+		// Few programs repeat an unlock either, or free a lock whose call has failed.
+		if r.Opcode != fusedevice.OpSetLock && r.Opcode != fusedevice.OpSetLockWait {
+			return unix.ECONNABORTED
+		}
+	}
 	if r.Opcode >= fusedevice.OpcodeCount || fs.operations[r.Opcode].run == nil {
 		return unix.ENOSYS
 	}

@@ -56,6 +56,7 @@ func (fs *fileServer) setLock(r *request) error {
 	}
 	if open, err := fs.nodes.GetFile(input.Fh); err == nil && input.Lk.Typ == unix.F_UNLCK {
 		if lost, isLost := open.Descriptor.(*volume.LostDescriptor); isLost {
+			fs.volume.Store.WaitForCrashedCommits(r)
 			return lost.Unlock(input)
 		}
 	}

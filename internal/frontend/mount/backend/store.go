@@ -45,6 +45,7 @@ type Store struct {
 	ReadCount, CommitCount atomic.Uint64
 	CommitHistory          openfile.CommitHistory
 	Undecided              undecidedCommits
+	attempts               attemptRecords
 	// Background tasks hold BackgroundMutex for reading. A handover only tries to lock it, so they may nest.
 	BackgroundMutex sync.RWMutex
 	removalMutex    sync.Mutex
@@ -97,20 +98,18 @@ func (s *Store) CommitForCaller(r *request, transaction clientcore.Transaction) 
 
 // CommitFenced commits transaction under the lock session of fence, which may be nil, and after any undecided commit of its keys.
 func (s *Store) CommitFenced(w waiter, transaction clientcore.Transaction, fence *filelock.Fence) (clientcore.CommitResult, error) {
-	return s.CommitObserved(w, transaction, fence, nil)
+	return s.CommitFile(w, transaction, fence, 0)
 }
 
-// CommitObserved is CommitFenced with a clientcore.CommitControl.OnSubmit. A commit that write-behind queues does not call that.
-func (s *Store) CommitObserved(
-	w waiter, transaction clientcore.Transaction, fence *filelock.Fence, onSubmit func(clientcore.Submission),
-) (clientcore.CommitResult, error) {
+// CommitFile is CommitFenced with the fileID of BeginChange.
+func (s *Store) CommitFile(w waiter, transaction clientcore.Transaction, fence *filelock.Fence, fileID uint64) (clientcore.CommitResult, error) {
 	targets := GetCommitTargets(transaction.Mutations)
 	if err := s.CancelUndecidedCommits(w, targets...); err != nil {
 		return clientcore.CommitResult{}, err
 	}
 	transaction.Conditions = append(slices.Clip(transaction.Conditions), s.RequireRoot(transaction.Mutations)...)
 	result, err := s.Locks.CommitFenced(w, fence, transaction, func(transaction clientcore.Transaction) (clientcore.CommitResult, error) {
-		return s.commitChange(w, transaction, onSubmit)
+		return s.commitChange(w, transaction, fileID)
 	})
 	s.Undecided.RecordCommit(err, targets...)
 	return result, s.ExplainRootConflict(w, err)

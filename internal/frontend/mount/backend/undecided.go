@@ -1,7 +1,6 @@
 package backend
 
 import (
-	"context"
 	"errors"
 	"sync"
 	"time"
@@ -12,15 +11,6 @@ import (
 
 // A commit with an unknown outcome is cancelled before the next one that it could overwrite. Other mounts
 // cannot cancel it, so its deadline is also that of its caller.
-
-// GetChangeContext returns the context for the commit of a change of the volume. onSubmit may be nil.
-func GetChangeContext(w waiter, onSubmit func(clientcore.Submission)) context.Context {
-	control := clientcore.CommitControl{OnSubmit: onSubmit}
-	if r, isRequest := w.(*request); isRequest {
-		control.EndsAt = r.GetDeadline()
-	}
-	return clientcore.WithCommitControl(w.GetContext(), control)
-}
 
 // undecidedRetention is far above the time for which a commit with an unknown outcome can still apply.
 const undecidedRetention = 10 * time.Minute

@@ -17,13 +17,17 @@ func (s *Store) GetChainKey() string {
 func (s *Store) HasWriteBehind() bool { return s.Client.Queue != nil }
 
 // commitChange is Commit for a change of the volume, which write-behind may queue.
-func (s *Store) commitChange(w waiter, transaction clientcore.Transaction, onSubmit func(clientcore.Submission)) (clientcore.CommitResult, error) {
+func (s *Store) commitChange(w waiter, transaction clientcore.Transaction, fileID uint64) (clientcore.CommitResult, error) {
 	if !s.HasWriteBehind() {
-		return s.Commit(fstree.BackgroundTask{Ctx: GetChangeContext(w, onSubmit)}, transaction)
+		ctx, end := s.BeginChange(w, transaction, fileID)
+		defer end()
+		return s.Commit(fstree.BackgroundTask{Ctx: ctx}, transaction)
 	}
 	s.CommitCount.Add(1)
 	if r, isRequest := w.(*request); isRequest && s.IsAcknowledging(r) {
-		return s.Client.CommitChange(GetChangeContext(w, onSubmit), transaction, s.Client.Client.Commit)
+		ctx, end := s.BeginChange(w, transaction, fileID)
+		defer end()
+		return s.Client.CommitChange(ctx, transaction, s.Client.Client.Commit)
 	}
 	return s.Client.EnqueueChange(fstree.LazyContext{Waiter: w}, transaction)
 }

@@ -348,14 +348,9 @@ func (s *Server) answerRequest(request *Request) bool {
 		_ = s.handler(request)
 		s.finishCall(request)
 	default:
-		errno := unix.ECONNABORTED
-		// Nobody repeats a RELEASE, whose descriptor would keep its locks. The error of a READ may become a short count.
-		// Few programs repeat an unlock either, or free a lock whose call has failed.
-		isLockCall := request.Opcode == OpSetLock || request.Opcode == OpSetLockWait
-		isResentUnlock := request.IsResent() && isLockCall && GetInput[fuse.LkIn](request).Lk.Typ == unix.F_UNLCK
-		if !request.IsResent() || request.Opcode == OpRelease || request.Opcode == OpRead || isLockCall {
-			errno = s.handler(request)
-		}
+		isResentUnlock := request.IsResent() && (request.Opcode == OpSetLock || request.Opcode == OpSetLockWait) &&
+			GetInput[fuse.LkIn](request).Lk.Typ == unix.F_UNLCK
+		errno := s.handler(request)
 		for ; errno == Deferred; errno = s.handler(request) {
 			if s.deferRequest(request) {
 				return true

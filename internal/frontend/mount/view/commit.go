@@ -71,7 +71,9 @@ func (t *Transaction) commitFenced(
 			return clientcore.CommitResult{}, clientcore.ErrConflict
 		}
 		isSubmitted = true
-		return t.volume.Store.Client.CommitChange(backend.GetChangeContext(r, nil), transaction, submit)
+		ctx, end := t.volume.Store.BeginChange(r, transaction, 0)
+		defer end()
+		return t.volume.Store.Client.CommitChange(ctx, transaction, submit)
 	})
 	return result, unreserved, err
 }

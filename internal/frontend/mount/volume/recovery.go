@@ -6,13 +6,11 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/clock"
 	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
@@ -39,8 +37,6 @@ type descriptorRecord struct {
 	mayHaveApplied atomic.Bool
 	// hasDroppedWrites is that of a LostDescriptor.
 	hasDroppedWrites bool
-	// attempt is zero unless a commit of the descriptor's changes may still apply.
-	attempt          clientcore.Submission
 	locks            filelock.Record
 	nodeID, fileID   uint64
 	pass             readpass.Record
@@ -72,7 +68,7 @@ func (d *descriptorRecords) allocate() (record *descriptorRecord) {
 func (d *descriptorRecords) release(record *descriptorRecord) {
 	if record != nil {
 		record.handleID.Store(0)
-		record.hasDroppedWrites, record.attempt = false, clientcore.Submission{}
+		record.hasDroppedWrites = false
 		d.free = append(d.free, record)
 	}
 }
@@ -156,7 +152,8 @@ func (h *Handle) RecordLocks(locks *filelock.Record) {
 // RestoreDescriptors adds the descriptors of the previous worker, and continues memory.
 func (v *Volume) RestoreDescriptors(memory *os.File, nodes *kernelcache.Table) error {
 	tableOffset := MaxDescriptorRecords * int(unsafe.Sizeof(descriptorRecord{}))
-	size := tableOffset + int(unsafe.Sizeof(unsyncedFileTable{}))
+	attemptOffset := tableOffset + int(unsafe.Sizeof(unsyncedFileTable{}))
+	size := attemptOffset + int(unsafe.Sizeof(backend.AttemptTable{}))
 	if err := memory.Truncate(int64(size)); err != nil {
 		return fmt.Errorf("resize the descriptor records to %d bytes: %w", size, err)
 	}
@@ -165,6 +162,7 @@ func (v *Volume) RestoreDescriptors(memory *os.File, nodes *kernelcache.Table) e
 		return fmt.Errorf("map %d bytes of descriptor records: %w", size, err)
 	}
 	v.losses.restoreLosses((*unsyncedFileTable)(unsafe.Pointer(&mapping[tableOffset])))
+	v.Store.RestoreAttempts((*backend.AttemptTable)(unsafe.Pointer(&mapping[attemptOffset])))
 	records := &v.records
 	records.used = unsafe.Slice((*descriptorRecord)(unsafe.Pointer(&mapping[0])), MaxDescriptorRecords)[:0]
 	hasLostChanges := v.Store.Client.HasUnreportedDrop()
@@ -194,7 +192,6 @@ func restoreDescriptor(v *Volume, nodes *kernelcache.Table, record *descriptorRe
 	restore := func(opened fstree.Descriptor) *kernelcache.Node {
 		return nodes.RestoreFile(record.handleID.Load(), record.nodeID, at, record.flags, opened)
 	}
-	v.restoreAttempt(record, at)
 	hasLocks := record.locks.RangeCount > 0
 	record.hasDroppedWrites = record.hasDroppedWrites || hasLocks && hasLostChanges
 	// The crash may have interrupted a synchronous write, which its caller must not repeat as if it had failed.
@@ -226,8 +223,6 @@ type LostDescriptor struct {
 	fileID         uint64
 	openerThreadID uint32
 	removeFence    func()
-	// restoredAt is a clock time.
-	restoredAt time.Duration
 	// mayHaveApplied is that of the descriptorRecord.
 	mayHaveApplied bool
 	// hasDroppedWrites says that the crash has dropped changes that may have been made under locks.
@@ -236,7 +231,7 @@ type LostDescriptor struct {
 
 // newLostDescriptor takes the fields of a descriptorRecord. It runs before the worker serves.
 func newLostDescriptor(v *Volume, record *descriptorRecord, locks *filelock.Record, fileID uint64, openerThreadID uint32) *LostDescriptor {
-	d := &LostDescriptor{volume: v, record: record, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {}, restoredAt: clock.Now()}
+	d := &LostDescriptor{volume: v, record: record, fileID: fileID, openerThreadID: openerThreadID, removeFence: func() {}}
 	if locks.RangeCount > 0 {
 		d.locks = locks.AsLost()
 		d.removeFence = sync.OnceFunc(v.Store.Locks.AddLostLock(locks.Locker))
@@ -294,7 +289,7 @@ func (d *LostDescriptor) Write(r *request, _ *fuse.WriteIn, _ []byte) error { re
 // Sync implements fstree.Descriptor.
 func (d *LostDescriptor) Sync(r *request) error {
 	if d.mayHaveApplied {
-		d.endAttempt(r)
+		d.volume.Store.WaitForCrashedCommits(r)
 		return unix.EIO
 	}
 	return unix.ESTALE

@@ -155,7 +155,7 @@ func (s *submission) submitMutations(info clientcore.Info, transaction clientcor
 	s.recordSubmission()
 	dropCount, fence := v.getQueueDropCount(), s.buffer.Fence
 	commit := func(w waiter) (clientcore.CommitResult, error) {
-		result, err := v.Store.CommitObserved(w, transaction, fence, s.file.recordAttempt)
+		result, err := v.Store.CommitFile(w, transaction, fence, known.FileID)
 		v.Store.Undecided.RecordCommit(err, backend.CommitTarget{FileID: known.FileID})
 		return result, err
 	}
@@ -233,9 +233,6 @@ func (s *submission) recordSubmission() {
 func (s *submission) recordOutcome(err error) {
 	s.volume.mutex.Lock()
 	defer s.volume.mutex.Unlock()
-	if !errors.Is(err, clientcore.ErrUnknownOutcome) {
-		s.file.clearAttempt()
-	}
 	for _, h := range s.getChangingHandles() {
 		if err == nil || errors.Is(err, clientcore.ErrUnknownOutcome) {
 			h.hasUnacknowledgedCommit.Store(true)
