@@ -172,6 +172,9 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	}
 	runtimeconfig.AddMountProcessors()
 	runtimeconfig.LimitMountHeap(v.Store.Limits.Heap)
+	// A takeover already answers the requests that its predecessor has deferred.
+	slowLog := slowlog.New(config.Logger, config.SlowThreshold)
+	fs.server.LogSlowRequests(slowLog, fs.describeSlowRequest)
 	err = fs.openRestartRecords(config.ControlSocket)
 	if err == nil {
 		err = restore(fs)
@@ -184,8 +187,6 @@ func serve(config Config, connection *fusedevice.Connection, restore func(*fileS
 	if config.MetricsAddress != "" {
 		go ServeMetrics(ctx, config.MetricsAddress, fs.collectMetrics)
 	}
-	slowLog := slowlog.New(config.Logger, config.SlowThreshold)
-	fs.server.LogSlowRequests(slowLog, fs.describeSlowRequest)
 	go slowLog.Run(ctx)
 	m := &mounted{fs: fs, done: make(chan error, 1)}
 	go v.Store.RunInBackground("look up the root", v.Store.LookUpRoot)

@@ -35,7 +35,7 @@ const (
 )
 
 // Handler answers a request. It runs on the goroutine that receives requests
-// until it calls Request.GetContext.
+// until it calls Request.GetContext. It also gets those of a server that has died, for which Request.IsResent holds.
 type Handler func(*Request) unix.Errno
 
 // reader is the state of one read loop, whose ownership passes between goroutines.
