@@ -18,5 +18,7 @@ The marks go through the same function as the locks, at the same time, so it doe
 **Tests.** `TestUnlockOfOtherRecordLeavesErrorOfDroppedWrite`, `TestUnlockOfRecordDuringCrashReportsDroppedWrite`.
 
 **Write-behind** counted drops for each descriptor, so it had the same bug. It also missed a drop that another process's `fsync` had reported, unless the lock file's directory was affected.
-The first lock call after a drop of the queue now marks every lock (`TestUnlockOfOtherRecordLeavesErrorOfDroppedQueue`). The queue does not know its writers, so the unlock of an unrelated holder fails once too,
-and so does that of a lock which `upgrade-mount` has continued on a mount that has ever had a drop.
+The first lock call after a drop of the queue now marks every lock (`TestUnlockOfOtherRecordLeavesErrorOfDroppedQueue`). The queue does not know its writers, so the unlock of an unrelated holder fails once too.
+
+**Open.** Those marks end with the worker, so a lock from before a handover or crash has only the earlier rule (`TestHandoverKeepsErrorOfDroppedQueueForUnlock`, expected to fail). The first version marked every continued lock
+if the mount had ever had a drop. A model acting as tester showed that each upgrade then failed every unlock. The handover state would need the marks.

@@ -198,6 +198,10 @@ func (e *lockEpochs) addInheritedDescriptors() {
 	if e == nil {
 		return
 	}
+	// Nothing says which locks were held at the earlier drops, and marking all would fail an unlock after each handover.
+	e.mutex.Lock()
+	e.markedDropCount = e.fs.volume.Store.Client.Queue.GetDropCount()
+	e.mutex.Unlock()
 	for _, open := range e.fs.nodes.GetOpenFiles() {
 		e.dropCounts.Store(open.ID, uint64(0))
 	}

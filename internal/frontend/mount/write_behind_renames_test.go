@@ -47,8 +47,9 @@ func TestSyncOfNewParentReportsDroppedChangeOfMovedTree(t *testing.T) {
 	})
 }
 
-func TestUnlockOfOtherRecordLeavesErrorOfDroppedQueue(t *testing.T) {
-	f := startWriteBehind(t)
+// checkAfterDroppedQueue calls checkLock once another call has reported the drop of a change that was made under the lock of byte 0 of locked.
+func checkAfterDroppedQueue(t *testing.T, checkLock func(m *testMount, locked *os.File)) {
+	f := startWriteBehind(t, "-supervise")
 	m := f.queued
 	m.runShell("mkdir job other; touch other/lock; sync .")
 	locked := m.open("other/lock", unix.O_RDWR)
@@ -58,12 +59,30 @@ func TestUnlockOfOtherRecordLeavesErrorOfDroppedQueue(t *testing.T) {
 	must(f.store.PutBytes(t.Context(), "job/result", []byte("conflicting")))
 	unblock()
 	expectErrno(t, "fsync elsewhere", m.syncPath("other"), unix.EIO)
-	check(t, lockBytes(locked, unix.F_WRLCK, 1, 1))
-	check(t, lockBytes(locked, unix.F_UNLCK, 1, 1))
-	expectErrno(t, "unlock of the written record", lockBytes(locked, unix.F_UNLCK, 0, 1), unix.EIO)
-	check(t, lockBytes(locked, unix.F_UNLCK, 0, 0))
+	checkLock(m, locked)
 	check(t, m.process.Signal(unix.SIGTERM))
 	require.Equal(t, 1, m.waitForExit())
+}
+
+func TestUnlockOfOtherRecordLeavesErrorOfDroppedQueue(t *testing.T) {
+	checkAfterDroppedQueue(t, func(m *testMount, locked *os.File) {
+		check(t, lockBytes(locked, unix.F_WRLCK, 1, 1))
+		check(t, lockBytes(locked, unix.F_UNLCK, 1, 1))
+		expectErrno(t, "unlock of the written record", lockBytes(locked, unix.F_UNLCK, 0, 1), unix.EIO)
+		for _, replaceWorker := range []func(){m.handOver, m.crashWorker} {
+			check(t, lockBytes(locked, unix.F_WRLCK, 0, 1))
+			replaceWorker()
+			check(t, lockBytes(locked, unix.F_UNLCK, 0, 0))
+		}
+	})
+}
+
+func TestHandoverKeepsErrorOfDroppedQueueForUnlock(t *testing.T) {
+	checkAfterDroppedQueue(t, func(m *testMount, locked *os.File) {
+		m.handOver()
+		err := lockBytes(locked, unix.F_UNLCK, 0, 1)
+		expectedfailure.Run(t, "With write-behind, an unlock succeeds although a change under it was dropped", func(t require.TestingT) { require.ErrorIs(t, err, unix.EIO) })
+	})
 }
 
 func TestSyncOfNewParentReportsDroppedChangeOfMovedFile(t *testing.T) {

@@ -31,7 +31,7 @@ func IsDisconnected(path, controlSocket string) bool {
 		}
 		connection := fusedevice.Connection{DeviceNumber: fusedevice.GetDeviceNumber(path)}
 		socketPath := getControlSocketPath(&Config{ControlSocket: controlSocket, Scope: Scope{DeviceNumber: connection.DeviceNumber}})
-		if hasSupervisorDied(socketPath) && callers.HasBlockedFUSEServer() {
+		if hasSupervisorDied(socketPath) && callers.HasBlockedFUSEServer(connection.DeviceNumber, path, socketPath) {
 			// After an error the next check repeats it.
 			_ = connection.Abort()
 		}
