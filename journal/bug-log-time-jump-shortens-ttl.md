@@ -13,6 +13,8 @@
   a gain beyond the last batch is real time only if a process has kept running that was a member at the gain. The replica keeps the gains before its first lease, and drops them at a packet of such a process.
   The expiry service records the others. This is the deleter's rule too, which counts only time that a member has measured.
   The first version took the roster from the process's own map. A wiped node has none yet, and recorded its absence as a jump. The version of the sender's map counts too.
+  A model acting as tester then had a node adopt the clock of a sibling in a cut-off site, while all members were restarted in turn. So a gain is also dropped once the log turns out to have a batch inside it.
+  A gain without one, at most 10 s while anything can expire, is still recorded in that case, and a TTL then shows that much more than is left.
 - **Rejected.**
 
   | Option | Objection |

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -39,6 +40,7 @@ type mergedLog struct {
 	// received and hasSkipped await takeChanges.
 	received   []receivedEntry
 	hasSkipped bool
+	startJumps startJumps
 }
 
 type receivedEntry struct {
@@ -78,6 +80,7 @@ func (l *mergedLog) appendEntries(
 
 func (l *mergedLog) raiseHighest(timestamp object.Timestamp) {
 	l.highest = max(l.highest, timestamp)
+	l.startJumps.observeBatch(timestamp)
 	l.advanceLogClock(l.highest.GetLogTime())
 }
 
@@ -86,6 +89,8 @@ func (l *mergedLog) resetFeed(index int, base wal.Position, header stream.Header
 	l.feeds[index].Reset(base, header)
 	l.raiseHighest(header.Timestamp)
 	l.hasSkipped = true
+	// The skipped batches may lie inside those gains.
+	l.startJumps.gains = slices.DeleteFunc(l.startJumps.gains, func(gain startGain) bool { return gain.Start.Add(object.MinTimeJumpLength) < header.Timestamp })
 }
 
 // takeChanges returns the new entries, which are valid until the next is appended, and whether

@@ -45,7 +45,6 @@ type Replica struct {
 	readLease      *readLease
 	schedule       schedule
 	stableProgress stableProgress
-	startJumps     startJumps
 	sendQueues     map[destination]*sendQueue
 	// unflushed holds the sendQueues to which the current event has added packets.
 	unflushed []*sendQueue

@@ -24,26 +24,35 @@ type startGain struct {
 
 // recordClockGain follows an event that began at the log time previous.
 func (r *Replica) recordClockGain(previous time.Duration) {
-	if r.startJumps.isTaken || r.log.highest == 0 {
+	if r.log.startJumps.isTaken || r.log.highest == 0 {
 		return
 	}
 	if start, end := max(previous, r.log.highest.GetLogTime()), r.getLogTime(); end-start >= object.MinTimeJumpLength {
 		jump := object.TimeJump{Start: object.NewTimestamp(start), End: object.NewTimestamp(end)}
-		r.startJumps.gains = append(r.startJumps.gains, startGain{TimeJump: jump})
+		r.log.startJumps.gains = append(r.log.startJumps.gains, startGain{TimeJump: jump})
 	}
 }
 
 // discardMeasuredGains drops the gains that the running process p has passed as a roster member. It has the map with mapVersion.
 func (r *Replica) discardMeasuredGains(p *peer, mapVersion uint64) {
-	if len(r.startJumps.gains) == 0 {
+	if len(r.log.startJumps.gains) == 0 {
 		return
 	}
-	for index := range r.startJumps.gains {
-		gain := &r.startJumps.gains[index]
+	for index := range r.log.startJumps.gains {
+		gain := &r.log.startJumps.gains[index]
 		gain.mapVersion = cmp.Or(gain.mapVersion, max(r.state.Version, mapVersion))
 	}
 	if member := r.state.GetMember(p.id); member != nil && member.Incarnation == p.disk.Incarnation {
-		r.startJumps.gains = slices.DeleteFunc(r.startJumps.gains, func(gain startGain) bool { return member.JoinedAt <= gain.mapVersion })
+		r.log.startJumps.gains = slices.DeleteFunc(r.log.startJumps.gains, func(gain startGain) bool { return member.JoinedAt <= gain.mapVersion })
+	}
+}
+
+// observeBatch drops the gains that have a batch well inside them. This process had an old log, and those with its end know better.
+func (j *startJumps) observeBatch(timestamp object.Timestamp) {
+	if len(j.gains) > 0 {
+		j.gains = slices.DeleteFunc(j.gains, func(gain startGain) bool {
+			return gain.Start.Add(object.MinTimeJumpLength) < timestamp && timestamp.Add(object.MinTimeJumpLength) < gain.End
+		})
 	}
 }
 
@@ -51,9 +60,9 @@ func (r *Replica) discardMeasuredGains(p *peer, mapVersion uint64) {
 func (r *Replica) TakeStartJumps() (jumps object.TimeJumps) {
 	defer r.unlock()
 	r.lock()
-	for _, gain := range r.startJumps.gains {
+	for _, gain := range r.log.startJumps.gains {
 		jumps = append(jumps, gain.TimeJump)
 	}
-	r.startJumps = startJumps{isTaken: true}
+	r.log.startJumps = startJumps{isTaken: true}
 	return jumps
 }

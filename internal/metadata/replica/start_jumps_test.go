@@ -57,6 +57,16 @@ func TestGainAtStartIsJumpUnlessMemberHasKeptRunning(t *testing.T) {
 			evictPeer(s)
 			receivePacket(s, peerLogTime)
 		}, nil},
+		"batch that arrives later": {func(s *script) {
+			evictPeer(s)
+			receivePacket(s, lastBatch)
+			s.appendRound(lastBatch + 10*time.Second)
+		}, nil},
+		"batch after the gain": {func(s *script) {
+			evictPeer(s)
+			receivePacket(s, lastBatch)
+			s.appendRound(peerLogTime)
+		}, jump},
 		"node without a replica": {func(s *script) { s.ObserveLogTime(object.NewTimestamp(peerLogTime)) }, jump},
 	} {
 		s := newScript(t, 1, 3)
