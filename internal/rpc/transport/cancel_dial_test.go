@@ -89,6 +89,12 @@ func TestDialsOfOneProcessToOneNodeAreBounded(t *testing.T) {
 func TestDialSlotsAreSeparateForEachKeyAndAreFreed(t *testing.T) {
 	virtualtime.Run(t, func(t *testing.T) {
 		var slots clientDialSlots
+		countQueues := func() int {
+			synctest.Wait()
+			slots.mutex.Lock()
+			defer slots.mutex.Unlock()
+			return len(slots.queues)
+		}
 		runDial := func(key clientDialKey) {
 			defer slots.acquire(context.Background(), key)()
 			time.Sleep(time.Second)
@@ -100,11 +106,9 @@ func TestDialSlotsAreSeparateForEachKeyAndAreFreed(t *testing.T) {
 		start := time.Now()
 		runDial(clientDialKey{"node", ""})
 		require.Equal(t, time.Second, time.Since(start))
-		synctest.Wait()
-		require.Len(t, slots.queues, 1)
+		require.Equal(t, 1, countQueues())
 		time.Sleep(time.Second)
-		synctest.Wait()
-		require.Empty(t, slots.queues)
+		require.Zero(t, countQueues())
 	})
 }
 
