@@ -122,5 +122,5 @@ func TestTransferOnSharedPagesIgnoresPagesOfLaterVersion(t *testing.T) {
 			completeCount++
 		}
 	}
-	require.GreaterOrEqual(t, completeCount, 10, "rounds in which the third call made one request")
+	require.GreaterOrEqual(t, completeCount, 90, "rounds in which the third call made one request")
 }
