@@ -20,6 +20,8 @@ type Storage struct {
 	QueueDelay atomic.Int64
 	// BeforeTransfer, if set, runs before each write and read of blocks, and can fail it.
 	BeforeTransfer atomic.Pointer[func(isWrite bool) error]
+	// AfterRead, if set, gets the result of each read of blocks, and can fail it.
+	AfterRead atomic.Pointer[func(data []byte) error]
 
 	metadata object.Metadata
 	mutex    sync.RWMutex
@@ -66,6 +68,11 @@ func (s *Storage) Read(_ context.Context, _ string, value object.Value, offset, 
 		value[index], tier = object.NewInlineValue(block[extent.Offset:][:extent.Length])[0], object.TierDurable
 	}
 	data, _ := value.GetBytes()
+	if hook := s.AfterRead.Load(); hook != nil {
+		if err := (*hook)(data); err != nil {
+			return nil, 0, err
+		}
+	}
 	return data, tier, nil
 }
 

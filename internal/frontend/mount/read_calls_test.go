@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tierstore.example/tierstore/internal/base/object"
+	"tierstore.example/tierstore/internal/base/object/objecttest"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/fusedevice"
@@ -279,20 +281,26 @@ func TestConditionalAttributeChangeOfOpenFileHasOneWinner(t *testing.T) {
 	}
 }
 
-// startMountWithFailingBlocks returns a mount whose file f has size bytes. Only the first read of its blocks succeeds
-// before repair is called, and hasFailed reports whether there has been another.
-func startMountWithFailingBlocks(t *testing.T, size int, timeout string) (m *testMount, hasFailed func() bool, repair func()) {
-	cluster := clienttest.Start(t, clienttest.Options{})
-	must(cluster.NewClient(t, 0).PutBytes(t.Context(), "f", make([]byte, size)))
-	var readCount atomic.Int32
-	cluster.Storage.BeforeTransfer.Store(new(func(bool) error {
-		if readCount.Add(1) > 1 {
-			return object.ErrUnavailable
+// failLaterReads fails each read of blocks but that of the first request for content, which a read-ahead may overtake.
+// That lasts until repair is called, and hasFailed reports whether a read has failed.
+func failLaterReads(storage *clienttest.Storage, content []byte) (hasFailed func() bool, repair func()) {
+	var hasRefused atomic.Bool
+	storage.AfterRead.Store(new(func(data []byte) error {
+		if bytes.HasPrefix(content[:readpass.MaxRequestSize], data) {
+			return nil
 		}
-		return nil
+		hasRefused.Store(true)
+		return object.ErrUnavailable
 	}))
-	m = startMount(t, cluster.WriteConfig(0), "-timeout", timeout)
-	return m, func() bool { return readCount.Load() > 1 }, func() { cluster.Storage.BeforeTransfer.Store(nil) }
+	return hasRefused.Load, func() { storage.AfterRead.Store(nil) }
+}
+
+// startMountWithFailingBlocks returns a mount whose file f has size bytes, and the results of failLaterReads for it.
+func startMountWithFailingBlocks(t *testing.T, size int, timeout string) (m *testMount, hasFailed func() bool, repair func()) {
+	cluster, content := clienttest.Start(t, clienttest.Options{}), objecttest.GenerateBytes(0, size)
+	must(cluster.NewClient(t, 0).PutBytes(t.Context(), "f", content))
+	hasFailed, repair = failLaterReads(cluster.Storage, content)
+	return startMount(t, cluster.WriteConfig(0), "-timeout", timeout), hasFailed, repair
 }
 
 func TestLargeReadIsNotShortenedBySignalOrOutage(t *testing.T) {

@@ -6,17 +6,16 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"tierstore.example/tierstore/internal/base/object"
 	"tierstore.example/tierstore/internal/base/object/objecttest"
 	"tierstore.example/tierstore/internal/clientcore"
 	"tierstore.example/tierstore/internal/clientcore/clienttest"
 	"tierstore.example/tierstore/internal/frontend/mount/callers"
+	"tierstore.example/tierstore/internal/frontend/mount/readpass"
 )
 
 // sendUpToFileSize makes one sendfile call whose write ends at maxFileSize. As after a signal, the kernel discards the rest of its last read.
@@ -105,25 +104,22 @@ func TestLargeReadIsNotShortenedByWorkerCrash(t *testing.T) {
 	} {
 		expected, actual := objecttest.GenerateBytes(byte(index), size), make([]byte, size)
 		must(store.PutBytes(t.Context(), "f", expected))
-		var readCount atomic.Int32
-		cluster.Storage.BeforeTransfer.Store(new(func(bool) error {
-			if readCount.Add(1) > 1 {
-				return object.ErrUnavailable
-			}
-			return nil
-		}))
+		hasFailed, repair := failLaterReads(cluster.Storage, expected)
 		descriptor, counts := int(m.open("f", unix.O_RDONLY).Fd()), make(chan int, 1)
 		go func() {
 			count, _ := unix.Pread(descriptor, actual, 0)
 			counts <- count
 		}()
-		waitUntil(t, "a later request of the read has failed", func() bool { return readCount.Load() > 1 })
+		// A read-ahead can fail before the first reply, and a crash before that aborts the call.
+		waitUntil(t, "the first request has ended, and a later one has failed", func() bool {
+			return hasFailed() && bytes.Equal(expected[:readpass.MaxRequestSize], actual[:readpass.MaxRequestSize])
+		})
 		if change != nil {
 			must(store.Apply(t.Context(), change...))
 		}
 		m.crashWorker()
 		m.getStatistics()
-		cluster.Storage.BeforeTransfer.Store(nil)
+		repair()
 		require.Equal(t, size, <-counts, "change %d", index)
 		require.True(t, bytes.Equal(expected, actual), "the read across change %d has mixed versions", index)
 	}
