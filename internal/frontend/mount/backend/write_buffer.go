@@ -145,14 +145,6 @@ func (d *WriteBuffer) MarkModified() {
 	d.Mask |= clientcore.SetModifyTime
 }
 
-// GetKeptGeneration returns the generation of base, or zero if d may have changed its content. d may be nil.
-func (d *WriteBuffer) GetKeptGeneration(base *clientcore.Info) clientcore.Version {
-	if d != nil && d.Mask&clientcore.SetModifyTime != 0 {
-		return 0
-	}
-	return base.Generation
-}
-
 // ApplyChange adds c. After an error the buffer must be discarded.
 func (d *WriteBuffer) ApplyChange(w waiter, c *fstree.Change) error {
 	if c.IsResize {
@@ -387,7 +379,7 @@ func (d *WriteBuffer) GetMutations(w waiter, key string, created *clientcore.Inf
 		const allTimes = clientcore.SetAccessTime | clientcore.SetModifyTime
 		info := d.GetInfo(*created)
 		return []clientcore.Mutation{clientcore.Put(key, d.GetValue(clientcore.Value{})).WithAttributes(info.Attributes,
-			allTimes).WithFileID(info.FileID).WithGeneration(d.GetKeptGeneration(created))}, nil
+			allTimes).WithFileID(info.FileID)}, nil
 	}
 	if d.IsReplacement() {
 		return []clientcore.Mutation{

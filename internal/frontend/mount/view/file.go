@@ -64,6 +64,7 @@ func (t *Transaction) Open(r *request, at fstree.Address, flags uint32) (fstree.
 		changes, err := t.prepareWriteBuffer(r, observed, true)
 		if err == nil {
 			changes.DropPrivileges(&r.Caller, current.Mode)
+			observed.dropGeneration()
 			err = t.checkWrite(changes.Truncate(r, 0))
 		}
 		if err != nil {

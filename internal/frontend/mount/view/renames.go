@@ -5,18 +5,19 @@ import (
 	"tierstore.example/tierstore/internal/frontend/mount/backend"
 )
 
-// A renamed file is a new object whose write buffer has the committed content as its lower layer. viewObject.created keeps the
-// generation while only appends follow. They commit as such, so that an open rewrite on any mount keeps them.
+// A renamed file is a new object whose write buffer has the committed content as its lower layer. Its commit gives the record the
+// history that it would have without the rename, which an open rewrite on any mount depends on: viewObject.created keeps the
+// generation until a truncation to zero, and a mutation after the move records an append or a change in place.
 
-// copyForMove returns the write buffer that from has under its new name, and sets the generation of info. It discards that of from.
+// copyForMove returns the write buffer that from has under its new name. info is the state of from. It discards that of from.
 func (t *Transaction) copyForMove(w waiter, from *viewObject, info *clientcore.Info) (*backend.WriteBuffer, error) {
 	changes, moved := from.writeBuffer, backend.NewWriteBuffer(t.volume.Store)
 	moved.KeptSize, moved.Lower = 0, clientcore.CopyOf(from.key, from.base)
 	var appended []byte
-	if changes != nil && changes.KeptSize == backend.NotTruncated && changes.Size == 0 && len(changes.Appended) > 0 {
-		appended, info.Generation = changes.Appended, from.base.Generation
-	} else if info.Generation = changes.GetKeptGeneration(&from.base); changes != nil {
-		moved.Lower = changes.GetValue(moved.Lower)
+	if changes != nil && changes.KeptSize == backend.NotTruncated && changes.Size == 0 {
+		appended = changes.Appended
+	} else if changes != nil {
+		moved.Lower, from.isOverwritten = changes.GetValue(moved.Lower), true
 	}
 	moved.Size = info.Size - int64(len(appended))
 	if expiry, hasTTL := info.GetExpiry(); hasTTL {
@@ -35,23 +36,39 @@ func (t *Transaction) copyForMove(w waiter, from *viewObject, info *clientcore.I
 	return moved, nil
 }
 
+// dropGeneration accompanies a truncation of o to zero.
+func (o *viewObject) dropGeneration() {
+	if o.created != nil {
+		o.created.Generation = 0
+	}
+}
+
 // getMutations returns the changes of o, which has a write buffer.
 func (o *viewObject) getMutations(w waiter) ([]clientcore.Mutation, error) {
 	d, created := o.writeBuffer, dropUnmodifiedMark(o.created, o.writeBuffer)
 	movedSize := d.Lower.GetSize()
-	if d.Uploader != nil {
+	if o.isOverwritten {
+		movedSize = d.Size
+	} else if d.Uploader != nil {
 		// Only the appends to an empty file start an upload.
 		movedSize = 0
 	}
 	mutations, err := d.GetMutations(w, o.key, created)
-	if err != nil || created == nil || created.Generation == 0 || d.Size <= movedSize {
+	if err != nil || created == nil || created.Generation == 0 {
 		return mutations, err
 	}
 	const allTimes = clientcore.SetAccessTime | clientcore.SetModifyTime
 	info, content := d.GetInfo(*created), d.GetValue(clientcore.Value{})
-	return []clientcore.Mutation{
-		clientcore.Put(o.key, content.Slice(0, movedSize)).WithAttributes(info.Attributes, allTimes).WithFileID(info.FileID).WithGeneration(created.Generation),
-		clientcore.Append(o.key, content.Slice(movedSize, d.Size-movedSize)).
-			WithAttributes(clientcore.Attributes{ModifyTime: info.ModifyTime}, clientcore.SetModifyTime),
-	}, nil
+	move := clientcore.Put(o.key, content.Slice(0, movedSize)).WithAttributes(info.Attributes, allTimes).WithFileID(info.FileID).WithGeneration(created.Generation)
+	var change clientcore.Mutation
+	switch {
+	case o.isOverwritten:
+		// It changes no byte.
+		change = clientcore.Truncate(o.key, d.Size)
+	case d.Size > movedSize:
+		change = clientcore.Append(o.key, content.Slice(movedSize, d.Size-movedSize))
+	default:
+		return []clientcore.Mutation{move}, nil
+	}
+	return []clientcore.Mutation{move, change.WithAttributes(clientcore.Attributes{ModifyTime: info.ModifyTime}, clientcore.SetModifyTime)}, nil
 }

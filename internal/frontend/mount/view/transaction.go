@@ -48,6 +48,8 @@ type viewObject struct {
 	isDeleted   bool
 	created     *clientcore.Info
 	writeBuffer *backend.WriteBuffer
+	// isOverwritten says that the content of created has had a change other than an append.
+	isOverwritten bool
 	// file is nil until the file under this name is opened.
 	file *File
 }
@@ -65,7 +67,7 @@ func (o *viewObject) setState(created *clientcore.Info, changes *backend.WriteBu
 	if o.writeBuffer != nil {
 		o.writeBuffer.Discard()
 	}
-	o.isDeleted, o.created, o.writeBuffer = true, created, changes
+	o.isDeleted, o.created, o.writeBuffer, o.isOverwritten = true, created, changes, false
 }
 
 // Transaction is the view of one transaction: it records reads as conditions and
@@ -369,8 +371,7 @@ func (t *Transaction) prepareWriteBuffer(
 		return nil, unix.E2BIG
 	}
 	if isPositional && observed.created != nil {
-		// The content of a moved file is no longer the committed one with appends.
-		observed.created.Generation = 0
+		observed.isOverwritten = true
 	}
 	if appended := changes.Appended; isPositional && len(appended) > 0 {
 		t.observe(observed, UseSize)
@@ -423,6 +424,9 @@ func (t *Transaction) updateObject(r *request, observed *viewObject, edit fstree
 	}
 	if err := t.checkWrite(changes.ApplyChange(r, &update)); err != nil {
 		return fstree.Entry{}, err
+	}
+	if update.IsResize && update.Size == 0 {
+		observed.dropGeneration()
 	}
 	if fstree.IsDirectoryKey(observed.key) && update.Mask&clientcore.SetModifyTime != 0 {
 		t.setDirectoryTime(observed.key, update.Attributes.ModifyTime)
@@ -498,18 +502,21 @@ func (t *Transaction) Rename(r *request, source, target *fstree.Entry, _ *fstree
 		return err
 	}
 	t.observe(from, UseVersion)
+	if from.created == nil && changes != nil && changes.IsReplacement() {
+		info.Generation = 0
+	}
 	if from.created == nil && (changes == nil || changes.Uploader == nil) {
 		changes, err = t.copyForMove(r, from, &info)
-	} else if from.created == nil {
-		info.Generation = 0
 	}
 	if err != nil {
 		return t.checkWrite(err)
 	}
+	isOverwritten := from.isOverwritten
 	from.writeBuffer = nil
 	from.setState(nil, nil)
 	t.noteEntryChange(from.key)
 	to.setState(&info, changes)
+	to.isOverwritten = isOverwritten
 	if from.file != nil {
 		from.file.object = to
 		from.file, to.file = nil, from.file
