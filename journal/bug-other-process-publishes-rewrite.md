@@ -12,15 +12,14 @@ A rename with `RENAME_NOREPLACE` needs one to decide that the name is free, and 
 
 | Rename by another process | Now |
 | --- | --- |
-| Exclusive, or of a file without content | It commits the file empty, as `O_EXCL` does. The buffer becomes a rewrite of that version, whichever flags the open had |
+| Exclusive, or of a file without content | It still commits what has been written (the expected failure `TestExclusiveRenameOfNewFileCommitsNoPartOfIt`) |
 | Over an existing file | It waits up to 1 s for the close, and then gets `EBUSY` |
 
 No result of the second is right. The old content would be stale after the rename, and an empty file would be a content that a local disk never shows under that name.
 A longer wait cannot help, because the rename holds the inode's lock, which an extending write needs.
 
-- **Tests.** `TestExclusiveRenameOfNewFileCommitsNoPartOfIt`, `TestRenameOfOpenNewFileOverAnotherIsRefused`.
+- **Tests.** `TestRenameOfOpenNewFileOverAnotherIsRefused`.
 - **Cost.** The refusal, where a local disk succeeds. The writer's own rename, and that of a log with `O_APPEND`, still commit the file.
 - **A first attempt was undone.** 0f5af82 made only a file with `O_TRUNC` a rewrite of the empty version. A model acting as tester showed that the close of any other overwrote an acknowledged append of another site,
   and that a rename that was killed during a stall dropped the whole file ([bug-killed-rename-fails-close.md](bug-killed-rename-fails-close.md)).
-- **A tester of this fix** (a model) showed that the close committed the extended attributes again, over another site's, and that a second rename and the directory's `fsync` no longer took the file for new (`TestNewFileStaysNewAfterExclusiveRename`).
-- **Remains.** After the exclusive rename, another site's write in place fails the creator's close with `ESTALE`, even without `O_TRUNC` (`TestCreatorAndWriterOfOtherRangeSucceedAfterExclusiveRename`). Committing that content as a patch is what overwrote appends.
+- **A second attempt was undone.** 7a8bc24a committed the file empty and made the buffer a rewrite of that version, whichever flags the open had. See [bug-empty-version-after-mv.md](bug-empty-version-after-mv.md).

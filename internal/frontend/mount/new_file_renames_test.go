@@ -25,6 +25,16 @@ func (m *testMount) renameExclusively(source, target string) {
 
 func TestExclusiveRenameOfNewFileCommitsNoPartOfIt(t *testing.T) {
 	a, b, _ := startMounts(t)
+	finish := a.startRewrite("f", openWithTruncation)
+	a.renameExclusively("f", "moved")
+	content := must(os.ReadFile(b.getPath("moved")))
+	expectedfailure.Run(t, "A rename by another process publishes a part of a new file", func(t require.TestingT) { require.Empty(t, content) })
+	finish()
+	b.expectContent("moved", "first;second;")
+}
+
+func TestExclusiveRenameOfNewFileKeepsItsModeAndWrites(t *testing.T) {
+	a, b, _ := startMounts(t)
 	f := startWriteBehind(t)
 	for index, opening := range []string{openWithTruncation, openWithoutTruncation} {
 		for m, other := range map[*testMount]*testMount{a: b, f.queued: f.other} {
@@ -32,13 +42,11 @@ func TestExclusiveRenameOfNewFileCommitsNoPartOfIt(t *testing.T) {
 			finish := m.startRewrite(name, opening+"; os.fchmod(d, 0o640)")
 			m.renameExclusively(name, moved)
 			waitUntil(t, "the other mount has the new name", func() bool { return getError(os.Stat(other.getPath(moved))) == nil })
-			other.expectContent(moved, "")
 			require.EqualValues(t, 0o640, must(os.Stat(other.getPath(moved))).Mode())
 			require.EqualValues(t, len("first;"), must(os.Stat(m.getPath(moved))).Size())
-			must(other.open(moved, unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC).WriteString("appended;"))
 			finish()
 			check(t, m.syncPath(""))
-			other.expectContent(moved, "first;second;appended;")
+			other.expectContent(moved, "first;second;")
 			other.expectAbsent(name)
 		}
 	}
@@ -111,15 +119,13 @@ func TestUnlinkAfterKilledRenameOfNewFileLeavesNoFile(t *testing.T) {
 	b.expectNames("", "")
 }
 
-func TestNewFileStaysNewAfterExclusiveRename(t *testing.T) {
+func TestCloseAfterExclusiveRenameKeepsLaterAttributes(t *testing.T) {
 	a, b, _ := startMounts(t)
-	a.write("target", "old")
 	finish := a.startRewrite("f", openWithTruncation+`; os.setxattr(d, "user.state", b"draft"); os.fchmod(d, 0o640)`)
 	a.renameExclusively("f", "moved")
 	require.Equal(t, "draft", getUserAttribute(b.getPath("moved")))
 	check(t, unix.Setxattr(b.getPath("moved"), "user.state", []byte("approved"), 0))
 	check(t, os.Chmod(b.getPath("moved"), 0o600))
-	expectErrno(t, "second rename", unix.Rename(a.getPath("moved"), a.getPath("target")), unix.EBUSY)
 	check(t, a.syncPath(""))
 	b.expectContent("moved", "first;")
 	finish()
@@ -127,16 +133,45 @@ func TestNewFileStaysNewAfterExclusiveRename(t *testing.T) {
 	require.EqualValues(t, 0o600, must(os.Stat(b.getPath("moved"))).Mode())
 }
 
-func TestCreatorAndWriterOfOtherRangeSucceedAfterExclusiveRename(t *testing.T) {
-	a, b, _ := startMounts(t)
-	closeFile := a.startJob(`exec python3 -uc '
+// startRenamedFile makes another process create a file with flags and write "1", and renames it exclusively to "moved".
+func (m *testMount) startRenamedFile(flags string) (closeFile func()) {
+	resume := m.startJob(`exec python3 -uc '
 import os
-os.write(descriptor := os.open("f", os.O_WRONLY | os.O_CREAT), b"1")
+os.write(descriptor := os.open("f", os.O_WRONLY | ` + flags + `), b"1")
 print(); input()
 try: os.close(descriptor); print("closed")
 except OSError as error: print(error)'`)
-	a.renameExclusively("f", "moved")
+	m.renameExclusively("f", "moved")
+	return func() { require.Equal(m.t, "closed\n", resume()) }
+}
+
+func TestCreatorAndWriterOfOtherRangeSucceedAfterExclusiveRename(t *testing.T) {
+	a, b, _ := startMounts(t)
+	closeFile := a.startRenamedFile("os.O_CREAT")
 	b.patch("moved", 1, "2")
-	result := closeFile()
-	expectedfailure.Run(t, "The close of a new file gets ESTALE after another process's mv", func(t require.TestingT) { require.Equal(t, "closed\n", result) })
+	closeFile()
+	b.expectContent("moved", "12")
+}
+
+func TestCloseAfterExclusiveRenameKeepsRemoteChanges(t *testing.T) {
+	a, b, _ := startMounts(t)
+	for _, flags := range []string{"os.O_CREAT", "os.O_CREAT | os.O_TRUNC"} {
+		closeFile := a.startRenamedFile(flags)
+		must(b.open("moved", unix.O_WRONLY|unix.O_APPEND|unix.O_SYNC).WriteString("appended"))
+		check(t, os.Chtimes(b.getPath("moved"), time.Unix(9, 0), time.Unix(9, 0)))
+		closeFile()
+		b.expectContent("moved", "1appended")
+		require.EqualValues(t, 9, must(os.Stat(b.getPath("moved"))).ModTime().Unix())
+		check(t, unix.Unlink(a.getPath("moved")))
+	}
+}
+
+func TestRemoteRenameAfterExclusiveRenameCarriesContent(t *testing.T) {
+	a, b, _ := startMounts(t)
+	check(t, os.Mkdir(a.getPath("done"), 0o755))
+	a.write("done/target", "old")
+	closeFile := a.startRenamedFile("os.O_CREAT | os.O_TRUNC")
+	check(t, unix.Rename(b.getPath("moved"), b.getPath("done/target")))
+	b.expectContent("done/target", "1")
+	closeFile()
 }

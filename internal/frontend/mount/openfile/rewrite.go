@@ -33,13 +33,7 @@ func NewRewrite(now time.Duration, base object.Info) Rewrite {
 	return Rewrite{Base: base, truncatedAt: now, changedAt: now}
 }
 
-// SetBase makes the content of a new file a rewrite of created, its first and empty version. startedAt is at
-// most the time of the first change.
-func (r *Rewrite) SetBase(startedAt time.Duration, created object.Info) {
-	r.Base, r.truncatedAt, r.changedAt = created, startedAt, max(startedAt, r.changedAt)
-}
-
-// GetTruncationTime returns the time that was passed to NewRewrite or SetBase.
+// GetTruncationTime returns the time that was passed to NewRewrite.
 func (r *Rewrite) GetTruncationTime() time.Duration { return r.truncatedAt }
 
 // BeginChange precedes a write of length bytes at offset to a content of size bytes. A change

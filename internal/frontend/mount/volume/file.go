@@ -49,8 +49,6 @@ type File struct {
 	indexStorage  [1]*File
 	// lastInfo is the most recent state, or a pending file's state at open.
 	lastInfo clientcore.Info
-	// isCreating says that a commit of the name is in flight, although the phase is openfile.Private.
-	isCreating bool
 
 	mutex       fstree.WaitMutex
 	WriteBuffer *backend.WriteBuffer

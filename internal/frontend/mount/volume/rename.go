@@ -1,7 +1,6 @@
 package volume
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -57,7 +56,7 @@ type renameCall struct {
 }
 
 // prepareFile commits f, except for the content of another process's rewrite. That follows the rename as it does
-// that of another mount. It requires f.mutex.
+// that of another mount, unless the source has no committed version to rename. It requires f.mutex.
 func (c renameCall) prepareFile(w waiter, f *File) error {
 	switch {
 	case !f.isRewrittenByOther(c.threadID):
@@ -67,57 +66,7 @@ func (c renameCall) prepareFile(w waiter, f *File) error {
 	case !c.isSourceNew:
 		return nil
 	}
-	if err := f.commitEmptyVersion(w); err != nil {
-		return err
-	}
-	// Two opens of a new file share its first version.
-	if d, created := f.WriteBuffer, f.GetPublishedInfo(); d.Rewrite.Base.Version == 0 && created.Version != 0 && created.Size == 0 {
-		d.KeptSize = 0
-		d.Rewrite.SetBase(cmp.Or(d.FirstChangeAt, clock.Now()), created)
-		f.writeBufferSize.publish(d)
-	}
-	return nil
-}
-
-// commitEmptyVersion creates f without content, unless it has a version. It requires f.mutex.
-func (f *File) commitEmptyVersion(w waiter) error {
-	v := f.volume
-	v.mutex.Lock()
-	known, isCreating := v.NewEntry(f.Address, f.lastInfo), f.isUncommitted() && !f.IsUnlinked()
-	f.isCreating = isCreating
-	v.mutex.Unlock()
-	if !isCreating {
-		return nil
-	}
-	defer func() {
-		v.mutex.Lock()
-		defer v.mutex.Unlock()
-		f.isCreating = false
-	}()
-	info := f.WriteBuffer.GetInfo(known.Info)
-	// A TTL counts from the commit of the content.
-	info.DropExpiry()
-	put := clientcore.Put(known.Key, clientcore.Value{}).WithFileID(known.FileID).
-		WithAttributes(info.Attributes, clientcore.SetAccessTime|clientcore.SetModifyTime)
-	result, err := v.Store.CommitFenced(w, clientcore.Transaction{
-		Conditions: append(backend.RequireFreeName(known.GetAddress()), clientcore.IfAbsent(known.Key)),
-		Mutations:  []clientcore.Mutation{put}, WallTime: info.ChangeTime,
-	}, f.WriteBuffer.Fence)
-	switch {
-	case err == nil:
-		info.Version, info.Generation, info.Size = result.Version, result.Version, 0
-		v.noteCreation(known.GetAddress(), &info)
-		// A second commit of these attributes would undo the later changes of others.
-		d := f.WriteBuffer
-		d.Attributes.Mode, d.Attributes.UID, d.Attributes.GID, d.Attributes.Extended = 0, 0, 0, nil
-		d.Mask &^= accessMask | clientcore.SetAccessTime
-	case errors.Is(err, clientcore.ErrConflict):
-		return cmp.Or(f.adoptExisting(w), err)
-	case errors.Is(err, clientcore.ErrUnknownOutcome):
-		// The commit of the content could not tell this version from another creator's.
-		return f.failWriteBuffer(err)
-	}
-	return err
+	return f.commitOrKeep(w)
 }
 
 // renameUncommitted changes the name that a new file will get at the close of its writer, if that is another process.

@@ -75,7 +75,7 @@ func (v *Volume) unlinkPendingFiles(files []*File) bool {
 	defer v.mutex.Unlock()
 	isComplete := len(files) > 0
 	for _, pending := range files {
-		if pending.state.GetState().Phase != openfile.Private || pending.isCreating {
+		if pending.state.GetState().Phase != openfile.Private {
 			isComplete = false
 			continue
 		}
