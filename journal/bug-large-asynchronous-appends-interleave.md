@@ -8,4 +8,5 @@
 - **Vectored appends.** The kernel also splits a call after 256 buffers, and such a first request equals that of a whole call of 256 bytes. With `O_DSYNC` its reply must follow its commit, so no
   mount can keep the call whole. A later request is recognizable, because the cached size grows only when the call returns. It now commits only directly behind the first, and otherwise fails, which
   the kernel turns into a short count (`TestVectoredAsynchronousAppendIsContiguousOrShort`). That costs a search of the caller's descriptors for each synchronous one of 256 bytes or more.
+- **A regression of that fix.** A tester (a model) showed that a file's only writer got short counts whenever a commit fell between two requests ([bug-lone-vectored-append-is-short.md](bug-lone-vectored-append-is-short.md)).
 - **Remains.** The first part of a short call stays in the file (`TestVectoredAsynchronousAppendIsOneCommit`). A stat or poll that raises the cached size between two requests hides that they are one call, and so does a process without a descriptor.

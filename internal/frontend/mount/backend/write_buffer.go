@@ -81,6 +81,8 @@ type WriteBuffer struct {
 	MemorySize int64
 	// Fence is the lock session that the commit depends on, if any.
 	Fence *filelock.Fence
+	// CommittedVersion is zero until a commit of the buffer has succeeded.
+	CommittedVersion clientcore.Version
 }
 
 // NewWriteBuffer returns a buffer without changes.

@@ -176,7 +176,7 @@ func (s *submission) submitMutations(info clientcore.Info, transaction clientcor
 // publishCommit takes the state before the commit, and the info of submitMutations.
 func (s *submission) publishCommit(known *fstree.Entry, info clientcore.Info, result clientcore.CommitResult) {
 	v, isCreation := s.volume, info.Version == 0
-	info.Version = result.Version
+	info.Version, s.buffer.CommittedVersion = result.Version, result.Version
 	isNewContent := info.Generation == 0 && (isCreation || s.buffer.IsReplacement())
 	if isNewContent {
 		info.Generation = result.Version
