@@ -129,6 +129,8 @@ func (p *pageRead) mayHaveNewMapping(r Caller, mapped *fstree.Record, isNewerVer
 type polledMappings struct {
 	version clientcore.Version
 	length  int64
+	// hasFaulted says that the handle has had a page fault, so another process than the opener may have an older mapping of it.
+	hasFaulted bool
 }
 
 // noteOutdatedMappings follows a poll that has found mapped rewritten. It records what tells a later mmap from an earlier one.
@@ -140,14 +142,18 @@ func (c *Cache) noteOutdatedMappings(n *Node, mapped *fstree.Record) {
 			continue
 		}
 		if length := callers.GetMappedLength(h.openerThreadID, mapped.FileID); !isKnown || length < polled.length {
-			h.pageState.polled.Store(&polledMappings{mapped.Version, length})
+			h.pageState.polled.Store(&polledMappings{mapped.Version, length, n.getPages().hasMapper(h)})
 		}
 	}
 }
 
 // hasMappedSincePoll reports whether the opener of the handle has mapped more of the file than after the rewrite of mapped.
+// For the first fault of a handle it measures the caller, which may have inherited the handle or outlived the opening thread.
 func (p *pageRead) hasMappedSincePoll(r Caller, mapped *fstree.Record) bool {
 	polled, threadID := p.handle.pageState.polled.Load(), p.handle.openerThreadID
+	if polled != nil && !polled.hasFaulted {
+		threadID = r.GetThreadID()
+	}
 	// Another thread's mmap may lock the address space until the fault is answered.
 	return polled != nil && polled.version == mapped.Version && p.cache.CallKernel(r, func(context.Context) error {
 		if callers.GetMappedLength(threadID, mapped.FileID) > polled.length {
@@ -212,6 +218,13 @@ func (c *Cache) WaitForOlderMappers(r Caller, n *Node, found *fstree.Entry) (has
 		hasWaited = true
 	}
 	return hasWaited
+}
+
+func (c *pageCache) hasMapper(h *OpenFile) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, isMapper := c.mappers[h]
+	return isMapper
 }
 
 func (c *pageCache) wasMapped() bool {
