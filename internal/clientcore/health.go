@@ -208,6 +208,8 @@ type monitor struct {
 	// consecutive ticks without a usable candidate. The monitor owns them.
 	remainingDialTicks, emptyRouteTicks int
 	startMeter
+	// measureSchedulingDelay is admission.MeasureSchedulingDelay, except in a simulation.
+	measureSchedulingDelay func(context.Context) (time.Duration, bool)
 	// quietSince is the time at which the monitor stopped before idleTicks, or zero. The monitor owns it.
 	quietSince time.Time
 }
@@ -239,6 +241,7 @@ func (p *pool) ensureMonitor() {
 func (p *pool) runMonitor() {
 	p.countSkippedTicks()
 	for quietTicks := 0; clock.Sleep(p.ctx, monitorInterval) == nil; quietTicks++ {
+		p.queue.measureSaturation(p.ctx, p.monitor.measureSchedulingDelay)
 		p.monitor.tickCount.Add(1)
 		isBusy := p.checkEndpoints()
 		if isBusy {
@@ -291,7 +294,8 @@ func (p *pool) checkEndpoints() (isBusy bool) {
 		isBusy = p.checkEndpoint(e) || isBusy
 		if e.isHealthy() {
 			sentCount += e.backlog.GetSentCount() - e.sentCountAtTick
-		} else if !p.isPinned {
+		}
+		if !e.isHealthy() && !p.isPinned || p.queue.isSaturated() {
 			e.backlog.ReleaseWaiters()
 		}
 		queuedCount += e.backlog.GetWaiterCount()

@@ -305,7 +305,7 @@ func (v *invocation) mayWait() bool {
 		return false
 	case errors.Is(v.lastErr, errWindowFull):
 		return v.mayAwaitWindow()
-	case !v.hasWaited && !v.pool.queue.hasRoomInOutage():
+	case v.isQueueClosed() || !v.hasWaited && !v.pool.queue.hasRoomInOutage():
 		return false
 	case errors.Is(v.lastErr, ErrOverloaded):
 		return v.countRejection()

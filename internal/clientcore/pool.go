@@ -216,6 +216,7 @@ func newPool(config *Config, identity *security.Identity) (*pool, error) {
 		isPinned: len(config.PinnedNodes) > 0, isSiteConfigured: make(map[int]bool),
 	}
 	p.invocations.New = newInvocation
+	p.monitor.measureSchedulingDelay = admission.MeasureSchedulingDelay
 	p.hasStaticNodes = config.HasStaticNodes || p.isPinned
 	configured := new(nodeSet)
 	for _, node := range config.Nodes {

@@ -43,6 +43,7 @@ type queueLimiter struct {
 	// The monitor owns these fields. requestRate is in requests per tick.
 	requestRate   float64
 	standingTicks int
+	saturationMeter
 }
 
 // recordTick takes the number of requests that the client has sent since the last tick, and of those in the nodes' queues.
@@ -51,6 +52,7 @@ func (q *queueLimiter) recordTick(sentCount, queuedCount int64) {
 	q.requestRate += max(change/rateRiseTicks, change/rateFallTicks)
 	q.requestsPerTick.Store(int64(q.requestRate))
 	q.remainingSheddingTicks.Store(max(0, q.remainingSheddingTicks.Load()-1))
+	q.remainingSaturatedTicks.Store(max(0, q.remainingSaturatedTicks.Load()-1))
 	q.standingTicks++
 	if float64(queuedCount) <= standingLengthTicks*q.requestRate || sentCount == 0 {
 		q.standingTicks = 0
@@ -100,7 +102,7 @@ func (v *invocation) recordFullWindow(e *endpoint) {
 
 // mayAwaitWindow reports whether the call waits, and starts shedding if it does not.
 func (v *invocation) mayAwaitWindow() bool {
-	if (v.hasWaited || v.pool.queue.hasRoom()) && time.Since(v.queuedAt) < maxQueueTime {
+	if !v.isQueueClosed() && (v.hasWaited || v.pool.queue.hasRoom()) && time.Since(v.queuedAt) < maxQueueTime {
 		return true
 	}
 	v.pool.queue.startShedding()

@@ -255,6 +255,9 @@ func (v *readScope) readFromCacheOrNode(ctx context.Context, request *ReadReques
 			return object, nil
 		}
 	}
+	if err := v.client.pool.shedIfSaturated(); err != nil {
+		return Object{}, err
+	}
 	r, _ := readCallPool.Get().(*readCall)
 	defer r.release()
 	requests := []ReadRequest{*request}
