@@ -63,7 +63,7 @@ Every process stayed under its limit, and the mounts' descriptors were constant.
 ## Earlier reproductions
 
 Of 34 scripts on the core, the storage and the limits, 31 passed. `changed_ctime_blocks_restart` shows its known issue. `raft_term_reuse` no longer reaches its trigger.
-At `00d2e14` the same 31 pass. `client_collapses_on_full_windows` needs eight cores, and [fails](bug-client-collapses-on-full-windows.md#open-the-clients-own-run-queue).
+At `00d2e14` the same 31 pass. `client_collapses_on_full_windows` needs eight cores, and [failed](bug-client-collapses-on-full-windows.md#the-second-fix-a-saturated-client-has-no-queue).
 
 ## Leads
 
