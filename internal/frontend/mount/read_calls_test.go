@@ -308,15 +308,16 @@ func TestLargeReadIsNotShortenedBySignalOrOutage(t *testing.T) {
 	for _, timeout := range []string{"1s", "30s"} {
 		m, hasFailed, repair := startMountWithFailingBlocks(t, size, timeout)
 		descriptor, threadIDs, counts := int(m.open("f", unix.O_RDONLY).Fd()), make(chan int), make(chan int, 1)
+		actual, firstPart := make([]byte, size), objecttest.GenerateBytes(0, readpass.MaxRequestSize)
 		go func() {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			threadIDs <- unix.Gettid()
-			count, _ := unix.Pread(descriptor, make([]byte, size), 0)
+			count, _ := unix.Pread(descriptor, actual, 0)
 			counts <- count
 		}()
 		threadID := <-threadIDs
-		waitUntil(t, "a later request of the read has failed", hasFailed)
+		waitUntil(t, "the first request has ended, and a later one has failed", func() bool { return hasFailed() && bytes.HasPrefix(actual, firstPart) })
 		check(t, unix.Tgkill(os.Getpid(), threadID, unix.SIGUSR1))
 		time.Sleep(fusedevice.InterruptDelay * 3 / 2)
 		repair()

@@ -72,6 +72,18 @@ func TestVirtualHostedUploadOfANewKeyReachesNoOtherBucket(t *testing.T) {
 	})
 }
 
+func TestCopyInBucketOfTheHostLeavesItsSourceReadable(t *testing.T) {
+	e := startEndpoint(t)
+	e.putObjects("key")
+	_, err := e.store.PutBytes(t.Context(), "backup/bucket/key", nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(e.newRequestForHost(http.MethodGet, "backup.test", "/bucket/key", ""))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Contains(t, []int{http.StatusOK, http.StatusBadRequest}, response.StatusCode)
+	expectedfailure.Run(t, "An S3 request for an existing object gets 400", func(t require.TestingT) { require.Equal(t, http.StatusOK, response.StatusCode) })
+}
+
 func TestDomainMayStartWithTheNameOfABucket(t *testing.T) {
 	t.Parallel()
 	e := startEndpointWith(t, clienttest.Options{}, Config{Domain: "bucket.test"})

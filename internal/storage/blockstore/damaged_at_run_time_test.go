@@ -43,7 +43,8 @@ func TestSubdirectoryThatBecomesFileLosesOnlyItsCopies(t *testing.T) {
 func TestSubdirectoryThatRefusesNamesStopsNoWrite(t *testing.T) {
 	for _, kind := range []errorfs.OpKind{errorfs.OpMkdirAll, errorfs.OpCreate, errorfs.OpRename} {
 		var hook func(errorfs.Op) error
-		d, id := openHookedDevice(t, vfs.NewMem(), &hook), object.BlockID{Deadline: 1}
+		// With the race detector, the memory file system inverts the buffer of a write, which the device writes again.
+		d, id := openHookedDeviceAt(t, vfs.Default, filepath.Join(t.TempDir(), "blocks"), &hook), object.BlockID{Deadline: 1}
 		hook = func(op errorfs.Op) error {
 			if op.Kind == kind && strings.HasPrefix(op.Path+"/", d.getSubdirectoryPath(0)+"/") {
 				return syscall.EUCLEAN

@@ -40,7 +40,11 @@ func createFlatBlocks(t *testing.T) (memory *vfs.MemFS, ids []object.BlockID) {
 
 // openHookedDevice calls *hook, unless it is nil, before each file operation. The hook does not see its own operations.
 func openHookedDevice(t *testing.T, memory vfs.FS, hook *func(errorfs.Op) error) *Device {
-	d, err := openDevice(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return openHookedDeviceAt(t, memory, testDirectory, hook)
+}
+
+func openHookedDeviceAt(t *testing.T, fileSystem vfs.FS, directory string, hook *func(errorfs.Op) error) *Device {
+	d, err := openDevice(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		current := *hook
 		if current == nil {
 			return nil
@@ -48,7 +52,7 @@ func openHookedDevice(t *testing.T, memory vfs.FS, hook *func(errorfs.Op) error)
 		*hook = nil
 		defer func() { *hook = current }()
 		return current(op)
-	})), testDirectory, permitSubdirectories)
+	})), directory, permitSubdirectories)
 	require.NoError(t, err)
 	t.Cleanup(d.files.Close)
 	return d
