@@ -73,3 +73,9 @@ The target is 80% of the best rate at two and at ten times the capacity.
 - At twice the capacity the client keeps 60 to 110%, but only after the first 3 s, in which it serves a fifth to a half. In one run of 10 s it then served 74,000 to 108,000 a second, and the base rate of 60,000 within 1 s of the fall.
 - At ten times it served 22,000 to 38,000 after those 3 s, and the base rate within 2 s of the fall. By its profile the generator's own work, about 4 µs for each operation that it starts, then exceeds its two CPUs. A client cannot shed that.
 - Late replies still keep the windows at their minimum. `TestSimulatedRunQueueOfTheClientIsNoOverloadOfItsNodes` shows that, and is expected to fail.
+
+## A cost of closing the queue
+
+A tester (a model) gave a client two processors, four computing goroutines and 1,300 callers, and killed all nodes for 3 s. About 1,400 calls failed within 2 s; before the fix none did. No failed put was applied.
+Calls that wait for an outage count as a long queue. The fix stays, because a collapse lasts and these errors do not. To count only calls that wait for a window was not tried.
+`TestSimulatedBriefOutageFailsNoCallOfAClientWithALongRunQueue` is expected to fail.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tierstore.example/tierstore/internal/test/expectedfailure"
 	"tierstore.example/tierstore/internal/test/loadsim"
 )
 
@@ -95,5 +96,21 @@ func TestSimulatedPauseOfNodesFailsNoCallOfAClientWithALongRunQueue(t *testing.T
 		s.pauseNodes(900 * time.Millisecond)
 		result := s.RunPhase(rate, 1500*time.Millisecond)
 		require.Zero(t, len(result.Errors), result)
+	})
+}
+
+func TestSimulatedBriefOutageFailsNoCallOfAClientWithALongRunQueue(t *testing.T) {
+	countErrors := func(t *testing.T, seed uint64, schedulingDelay time.Duration) int {
+		const rate, outage = 1500, 3 * time.Second
+		s := newClientSimulation(t, seed)
+		s.setSchedulingDelay(schedulingDelay)
+		s.RunPhase(rate, time.Second)
+		s.pauseNodes(outage)
+		return len(s.RunPhase(rate, outage).Errors)
+	}
+	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) { require.Zero(t, countErrors(t, seed, 0)) })
+	loadsim.RunSeeds(t, func(t *testing.T, seed uint64) {
+		errorCount := countErrors(t, seed, 4*minSaturatedDelay)
+		expectedfailure.Run(t, "A Go client fails calls early in an outage", func(t require.TestingT) { require.Zero(t, errorCount) })
 	})
 }
