@@ -29,7 +29,7 @@ I infer that the cache leases of 4 to 24 ms then lapse, so that every read is a 
 **Fix.** While the client sheds or its queue is long, the monitor measures the scheduling delay before each tick. After 1 s in which each was at least 5 ms, the client is saturated. Then no read or commit waits,
 except a commit that may have been sent, and a read that misses the cache fails before its request is prepared if no node has room. That ends 500 ms after the last long delay during shedding. A client without a long queue measures nothing.
 
-**Attempts**, with the script's workload and CPUs. Each figure is one run on a shared machine, not on the bench box, and equal runs differ by a factor of two.
+**Attempts**, with the script's workload and CPUs. Each figure is one run on a shared machine, and equal runs differ by a factor of two.
 
 | Change | Offered/s | Succeeded/s |
 | --- | --- | --- |
