@@ -77,3 +77,6 @@ Of the tests that were removed after df01aae:
 | `TestShellInViewDoesNotDependOnTimesOfItsDirectories` | `TestStartOfShellInViewDoesNotDependOnTimesOfItsDirectories`. The background shell is a known issue |
 | `TestStarvedClientIsNotTakenForAPausedOne` | Its mechanism is gone. `TestSimulatedRepeatedPausesFailNoCall` and `TestSimulatedSustainedOverloadKeepsTheQueueShort` |
 | `TestTransferToFileResumesAtPageThatSignalLeftUnwritten` | `TestStepBackOfCopyDependsOnItsDestination` and `TestSeededCopiesWithSignalsGetOneWholeContentOrAnError` |
+
+A model that wrote none of them reviewed the changes to tests after 00d2e14, by reading. Its objections are met: the sample of 8,000 copies, the probe's tolerance, the statuses of a repeated S3 download,
+an overlay on a file of another mount, and `TestBootstrapWaitsForSilentWitness`. Two remain. A round of shared pages with a repeated request may end early, and the test of loop devices needs root.

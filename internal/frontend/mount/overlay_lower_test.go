@@ -31,9 +31,10 @@ func (m *testMount) mountOverlay() string {
 
 func TestOverlayCopiesUpLowerFileWithOpenReader(t *testing.T) {
 	skipWithoutRoot(t)
-	m := startSiteMounts(t, 1)[0]
+	other, m, _ := startMounts(t)
 	merged := m.mountOverlay()
-	require.Equal(t, "12", m.runShell(`cd `+merged+`; exec 7< f; printf 2 >> f; exec 7<&-; cat f`))
+	other.write("lower/f", "3")
+	require.Equal(t, "32", m.runShell(`cd `+merged+`; exec 7< f; printf 2 >> f; exec 7<&-; cat f`))
 }
 
 func TestOverlayReadsLowerFileTwiceAfterTransfer(t *testing.T) {

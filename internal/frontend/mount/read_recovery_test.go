@@ -117,7 +117,7 @@ func TestTransferOnSharedPagesIgnoresPagesOfLaterVersion(t *testing.T) {
 			requestCount = b.getStatistics().Requests - before - 1
 		})
 		// If the third call has outlasted its page and asked again, the mount cannot exclude that the others use it, and ends them.
-		if requestCount == 1 {
+		if requestCount <= 1 {
 			require.Equal(t, []int{sharedFileSize, sharedFileSize}, oldCounts)
 			completeCount++
 		}

@@ -53,7 +53,8 @@ func TestIdleClientFinishesWhileAnotherRequestWaits(t *testing.T) {
 			// The suspension may have preceded the client's last bytes.
 			waitUntil(t, "another download succeeds", func() bool {
 				status, body := sendRequest(t, e.newSignedRequest(http.MethodGet, "/bucket/large", payloadUnsigned, nil))
-				return status == http.StatusOK && body == string(large)
+				require.True(t, status == http.StatusServiceUnavailable || status == http.StatusOK && body == string(large), "status %d with %d bytes", status, len(body))
+				return status == http.StatusOK
 			})
 			if testCase.uploadSize == 0 {
 				// The download finishes on its version.

@@ -92,7 +92,7 @@ func TestProbesListAFewSubdirectoriesInTurn(t *testing.T) {
 		return nil
 	})
 	node.ProbeDisk(t.Context())
-	require.InDelta(t, 120, listCount.Load(), 5, "listed subdirectories of 256")
+	require.InDelta(t, 120, listCount.Load(), 2, "listed subdirectories of 256")
 	require.NoError(t, node.fs.Remove(findBlockFile(node, block.getID())))
 	c.waitUntil("a probe finds the deleted file", func() bool {
 		node.ProbeDisk(t.Context())
@@ -112,7 +112,7 @@ func TestOneDamagedCopyCountsAsIsolatedAfterASample(t *testing.T) {
 		select {
 		case <-resume:
 		default:
-			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, "-0.v1") && openCount.Add(1) > 10_000 {
+			if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, "-0.v1") && openCount.Add(1) > 8000 {
 				return syscall.EMFILE
 			}
 		}
